@@ -100,7 +100,9 @@ impl<'a> Part<'a> {
                             ..advert
                         })
                     }),
-                    REQUEST => encoding::take(&mut body).map(Self::Request),
+                    REQUEST => encoding::take(&mut body).map(|request| {
+                        Self::Request(Request { is_jammed: encoding::take(&mut body).unwrap_or(false), busy_slots: encoding::take(&mut body).unwrap_or(0), ..request })
+                    }),
                     PEER_STATE => encoding::take(&mut body).map(|state| {
                         let standing = encoding::take(&mut body).unwrap_or_default();
                         let search = encoding::take(&mut body).unwrap_or_default();
@@ -159,12 +161,15 @@ impl Advert {
 impl Request {
     /// Appends the part to a frame.
     pub fn write(&self, out: &mut Vec<u8>) {
-        write_part(out, REQUEST, self);
+        match self.is_jammed {
+            false => write_part(out, REQUEST, self),
+            true => write_part(out, REQUEST, &(self, true, self.busy_slots)),
+        }
     }
 
     /// The length of the part.
     pub fn size(&self) -> usize {
-        let size = encoding::size(self);
+        let size = encoding::size(self) + 2 * usize::from(self.is_jammed);
         1 + encoding::size(&size) + size
     }
 }
