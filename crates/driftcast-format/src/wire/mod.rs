@@ -100,9 +100,7 @@ impl<'a> Part<'a> {
                             ..advert
                         })
                     }),
-                    REQUEST => encoding::take(&mut body).map(|request| {
-                        Self::Request(Request { is_jammed: encoding::take(&mut body).unwrap_or(false), busy_slots: encoding::take(&mut body).unwrap_or(0), ..request })
-                    }),
+                    REQUEST => encoding::take(&mut body).map(Self::Request),
                     PEER_STATE => encoding::take(&mut body).map(|state| {
                         let standing = encoding::take(&mut body).unwrap_or_default();
                         let search = encoding::take(&mut body).unwrap_or_default();
@@ -161,15 +159,12 @@ impl Advert {
 impl Request {
     /// Appends the part to a frame.
     pub fn write(&self, out: &mut Vec<u8>) {
-        match self.is_jammed {
-            false => write_part(out, REQUEST, self),
-            true => write_part(out, REQUEST, &(self, true, self.busy_slots)),
-        }
+        write_part(out, REQUEST, self);
     }
 
     /// The length of the part.
     pub fn size(&self) -> usize {
-        let size = encoding::size(self) + 2 * usize::from(self.is_jammed);
+        let size = encoding::size(self);
         1 + encoding::size(&size) + size
     }
 }

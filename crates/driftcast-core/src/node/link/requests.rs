@@ -154,7 +154,7 @@ fn with_urgent_detours_raised(mut payloads: Vec<Needy<'_>>) -> Vec<Needy<'_>> {
 impl Transfer {
     /// When its senders will have been silent for too long.
     pub fn stalls_at(&self, timing: &Timing) -> Option<Uptime> {
-        Some(self.useful_at? + timing.answer_us().max(4 * self.gap_us).max(if self.choice.is_paced(self.useful_at?) { crate::knob!("STALL", 2) * timing.round_us() } else { 0 }))
+        Some(self.useful_at? + timing.answer_us().max(4 * self.gap_us))
     }
 
     fn is_flowing(&self, now: Uptime, timing: &Timing) -> bool {
@@ -186,15 +186,6 @@ impl Transfer {
 impl Requests {
     pub fn get(&self, id: PayloadId) -> Option<&Transfer> {
         self.transfers.get(&id)
-    }
-
-    pub fn feel_jam(&mut self, now: Uptime, id: PayloadId, timing: &Timing) {
-        self.transfers.entry(id).and_modify(|transfer| transfer.choice.feel_jam(now, timing));
-    }
-
-    pub fn follow(&mut self, now: Uptime, id: PayloadId, request: &Request, timing: &Timing) {
-        if request.is_jammed { self.transfers.entry(id).and_modify(|transfer| transfer.choice.paced_until = now + 4 * timing.round_us()); }
-        self.transfers.entry(id).and_modify(|transfer| transfer.choice.follow(&request.senders));
     }
 
     pub fn forget_finished(&mut self, view: View<'_>) {
@@ -518,8 +509,6 @@ impl Transfer {
             } else {
                 self.choice.give_up();
             }
-            request.is_jammed = self.choice.is_jammed(now);
-            request.busy_slots = if request.is_jammed { self.choice.busy_slots(now, timing) } else { 0 };
             request.is_open = request.senders.is_empty()
                 || (!is_flowing && fruitless > 0)
                 || self.choice.invites_others(request.priority);

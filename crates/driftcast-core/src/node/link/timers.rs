@@ -30,9 +30,7 @@ pub struct Timers {
     pub routine: Limits,
     /// One bit for each label that has been heard since this device last drew one.
     pub labels_heard: u64,
-    labels_before: (u64, u64),
     pub backoff: Backoff,
-    pub frontier: super::radio::frontier::Frontier,
 }
 
 impl Timers {
@@ -47,9 +45,7 @@ impl Timers {
             pressing: timing.pressing(0),
             routine: timing.routine(0),
             labels_heard: 0,
-            labels_before: (0, 0),
             backoff: Backoff::default(),
-            frontier: Default::default(),
         }
     }
 
@@ -129,17 +125,9 @@ impl Timers {
         backoff_us(rivals, &self.timing, &mut self.rng) + self.rng.u64(..=spread_us.min(self.pressing.max_us / 4))
     }
 
-    pub fn hear_label(&mut self, now: Uptime, label: u8) {
-        let period = now.0 / (4 * self.timing.round_us());
-        if crate::knob!("AVOID", 1) > 0 && period != self.labels_before.0 {
-            self.labels_before = (period, std::mem::take(&mut self.labels_heard));
-        }
-        self.labels_heard |= 1 << (label % 64);
-    }
-
     /// A label that is not in use, if there is one.
     pub fn draw_label(&mut self, labels: Range<u8>) -> u8 {
-        let heard = if crate::knob!("AVOID", 1) > 0 { self.labels_heard | self.labels_before.1 } else { std::mem::take(&mut self.labels_heard) };
+        let heard = std::mem::take(&mut self.labels_heard);
         let unused: Vec<u8> = labels.clone().filter(|label| heard >> label & 1 == 0).collect();
         self.rng.choice(unused).unwrap_or_else(|| self.rng.u8(labels))
     }

@@ -178,7 +178,6 @@ impl Asker {
             return;
         };
         let Some(partial) = cx.view.partial(id) else { return };
-        self.requests.follow(now, id, request, &timing);
         let window_us = u64::from(request.window_slots.min(WINDOW_SLOTS)) * timing.slot_us;
         let theirs = (request.first_block..partial.geometry.blocks).zip(&request.needs);
         let covered: u64 = theirs.map(|(block, need)| u64::from(partial.need(block).min((*need).into()))).sum();
@@ -197,10 +196,10 @@ impl Asker {
             let is_narrower = !request.is_open && transfer.choice.invites_others(inflow.priority);
             inflow.closed_since = is_narrower.then(|| inflow.closed_since.unwrap_or(now));
             let is_overdue = inflow.closed_since.is_some_and(|since| now.since(since) > timing.patience_us());
-            if !is_overdue && (request.is_jammed || !transfer.choice.is_jammed(now)) && transfer.choice.is_renewed_by(&request.senders) {
+            if !is_overdue && transfer.choice.is_renewed_by(&request.senders) {
                 inflow.renewed(now, &timing, request);
             }
-        } else if (request.is_jammed || !self.requests.get(id).is_some_and(|it| it.choice.is_jammed(now))) && (request.is_open || self.fruitless == 0) && request.priority >= self.priority {
+        } else if (request.is_open || self.fruitless == 0) && request.priority >= self.priority {
             let rounds = self.retry.rounds();
             if self.retry.suppress(now, self.limits(cx, timers)) {
                 self.fruitless = self.fruitless.saturating_add(self.retry.rounds() - rounds);
@@ -223,12 +222,6 @@ impl Asker {
         if self.inflow.take_if(|inflow| inflow.stalls_at <= cx.now).is_some() {
             self.retry.reset(cx.now);
             self.on_change(cx, timers);
-        }
-    }
-
-    pub fn feel_jam(&mut self, now: Uptime, timing: &Timing) {
-        if let Some(id) = self.needed.first() {
-            self.requests.feel_jam(now, *id, timing);
         }
     }
 

@@ -20,10 +20,6 @@ pub struct Choice {
     has_stalled: bool,
     verdict: Verdict,
     best: Option<u8>,
-    /// The sender that a neighbour last preferred.
-    followed: Option<u8>,
-    jammed_until: Uptime,
-    pub paced_until: Uptime,
     /// The most senders to choose, once more than that have drowned each other out.
     most_chosen: Option<usize>,
     /// The share of frames that arrive, averaged over the last few dozen.
@@ -43,7 +39,6 @@ struct Sender {
     label: u8,
     is_chosen: bool,
     heard_at: Uptime,
-    began_at: Uptime,
     next_leaf: u32,
     /// In this round. What was lost shows as gaps, since a sender's leaves are consecutive.
     useful_bytes: u64,
@@ -62,7 +57,7 @@ impl Choice {
             let has_place = self.most_chosen.is_none_or(|most| self.chosen().count() < most);
             let (is_chosen, next_leaf) = (self.verdict == Verdict::WantsMore && has_place, leaves.start);
             self.senders
-                .insert(place, Sender { label, is_chosen, heard_at: now, began_at: now, next_leaf, useful_bytes: 0, lost_bytes: 0 });
+                .insert(place, Sender { label, is_chosen, heard_at: now, next_leaf, useful_bytes: 0, lost_bytes: 0 });
             // Before any verdict the lowest label wins, so that all who hear the same volunteers choose alike.
             if self.verdict == Verdict::None {
                 self.senders.iter_mut().enumerate().for_each(|(place, sender)| sender.is_chosen = place == 0);
@@ -73,10 +68,8 @@ impl Choice {
         let gap = Some(leaves.start.wrapping_sub(sender.next_leaf)).filter(|gap| *gap <= SUBTREE_LEAVES).unwrap_or(0);
         let lost_frames = (gap / leaves.len() as u32).min(LONGEST_LOSS_FRAMES);
         sender.lost_bytes += u64::from(lost_frames) * bytes;
-        let has_begun = now.since(sender.heard_at) > crate::knob!("SCALE", 1) * 4 * timing.slot_us;
-        if has_begun { sender.began_at = now; }
         (sender.heard_at, sender.next_leaf, sender.useful_bytes) = (now, leaves.end, sender.useful_bytes + bytes);
-        let has_joined = is_new && sender.is_chosen || has_begun && now < self.jammed_until && crate::knob!("NAV", 0) > 0;
+        let has_joined = is_new && sender.is_chosen;
         let elapsed_us = now.since(*self.round_began.get_or_insert(now));
         if elapsed_us < timing.round_us() {
             return has_joined;
@@ -93,18 +86,13 @@ impl Choice {
         let useful = self.senders.iter().map(|sender| sender.useful_bytes).sum::<u64>() as f64;
         let sent = useful + self.senders.iter().map(|sender| sender.lost_bytes).sum::<u64>() as f64;
         let delivery = *self.delivery.insert(self.delivery.map_or(useful / sent, |old| (old + useful / sent) / 2.0));
-        if self.is_jammed(now) && delivery < crate::knob!("DIRTY", 100) as f64 / 100.0 && self.senders.iter().filter(|it| now.since(it.heard_at) < 4 * timing.round_us() && it.heard_at.since(it.began_at) > 3 * timing.slot_us).count() > 1 {
-            self.feel_jam(now, timing);
-        }
-        let capacity_bytes = if self.is_paced(now) { capacity_bytes * crate::knob!("CAP", 0) as f64 / 100.0 } else { capacity_bytes };
         let is_full = sent >= FULL_SHARE * capacity_bytes || delivery < CLEAN_SHARE;
         // With many senders each has few frames in a round, so one frame more or less means nothing.
         let best = self.senders.iter().map(|sender| sender.useful_bytes).max().unwrap_or(0);
-        self.senders.sort_by_key(|sender| Some(sender.label) != self.followed);
         self.best = self.senders.iter().find(|sender| 2 * sender.useful_bytes > best).map(|sender| sender.label);
         let is_good =
             |sender: &Sender| sender.useful_bytes > 0 && 2 * (sender.useful_bytes + timing.config.mtu as u64) >= best;
-        let mut places = (self.senders.iter().filter(|sender| is_good(sender)).count() / 4).max(if now < self.jammed_until { crate::knob!("KEEP", 1) as usize } else { 1 });
+        let mut places = (self.senders.iter().filter(|sender| is_good(sender)).count() / 4).max(1);
         for sender in &mut self.senders {
             sender.is_chosen = !is_full || (is_good(sender) && places > 0);
             places -= usize::from(is_full && sender.is_chosen);
@@ -115,35 +103,10 @@ impl Choice {
             let others = self.senders.iter_mut().filter(|sender| sender.is_chosen && Some(sender.label) != self.best);
             others.skip(*most - usize::from(self.best.is_some())).for_each(|sender| sender.is_chosen = false);
         }
-        self.senders.sort_by_key(|sender| sender.label);
         // A liar can pass off a trickle as a full link with heavy loss, so others are given a chance to do better.
         let is_poor = self.senders.len() == 1 && useful < FULL_SHARE / 2.0 * capacity_bytes;
         self.verdict = if !is_full || is_poor { Verdict::WantsMore } else { Verdict::Enough };
         self.round_began = Some(now);
-    }
-
-    pub fn feel_jam(&mut self, now: Uptime, timing: &Timing) {
-        self.jammed_until = now + crate::knob!("FEEL", 14) * timing.round_us();
-    }
-
-    pub fn is_jammed(&self, now: Uptime) -> bool {
-        now < self.jammed_until
-    }
-
-    pub fn busy_slots(&self, now: Uptime, timing: &Timing) -> u8 {
-        let began = self.senders.iter().filter(|it| now.since(it.heard_at) < 3 * timing.slot_us).map(|it| it.began_at).min();
-        let window = 8 * crate::knob!("SCALE", 1) * crate::knob!("DUTY", 50) / (100 - crate::knob!("DUTY", 50));
-        began.map_or(0, |at| window.saturating_sub(2 + now.since(at) / timing.slot_us) as u8)
-    }
-
-    pub fn is_paced(&self, now: Uptime) -> bool {
-        now < self.jammed_until.max(self.paced_until)
-    }
-
-    pub fn follow(&mut self, labels: &[u8]) {
-        if let Some(label) = labels.first().filter(|label| self.senders.iter().any(|it| it.label == **label)) && crate::knob!("FOLLOW", 0) > 0 && (crate::knob!("FOLLOW", 0) == 1 || Some(*label) != self.best) {
-            self.followed = Some(*label);
-        }
     }
 
     /// After a stall, which several senders may have caused by colliding, only the last one heard is chosen.

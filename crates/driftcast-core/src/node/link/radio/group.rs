@@ -23,11 +23,6 @@ pub struct Group {
 impl Group {
     /// Returns whether the neighbour seems to be new. It is forgotten after one or two periods of silence.
     pub fn hear(&mut self, now: Uptime, period_us: u64, nonce: [u8; 2]) -> bool {
-        self.mark(now, period_us, nonce, true)
-    }
-
-    /// The same for a neighbour that may have shown that it is no longer a member.
-    pub fn mark(&mut self, now: Uptime, period_us: u64, nonce: [u8; 2], is_member: bool) -> bool {
         let (period, ones) = (now.0 / period_us, self.ones);
         if period != self.period {
             self.heard = [[0; _], if period == self.period + 1 { self.heard[0] } else { [0; _] }];
@@ -38,10 +33,6 @@ impl Group {
         let is_new = (self.heard[0][word] | self.heard[1][word]) & bit == 0;
         self.heard[0][word] |= bit;
         self.ones += u32::from(is_new);
-        if !is_member {
-            self.heard.iter_mut().for_each(|heard| heard[word] &= !bit);
-            self.ones -= 1;
-        }
         if self.ones != ones {
             let bits = BITS as f64;
             self.others = (bits * (bits / (bits - f64::from(self.ones))).ln()).min(bits) as u32;

@@ -6,7 +6,6 @@ mod adverts;
 mod answers;
 mod asker;
 pub mod choice;
-pub mod frontier;
 pub mod governor;
 pub mod group;
 mod meter;
@@ -69,7 +68,7 @@ enum Charge {
 struct Frame {
     len: usize,
     label: Option<u8>,
-    nonce: Option<[u8; 2]>,
+    has_advert: bool,
     requests: usize,
     has_foreign_request: bool,
     is_served: bool,
@@ -134,7 +133,7 @@ impl Shared {
         let Timers { timing, rng, .. } = &mut self.timers;
         self.governor.carried(now, airtime_us, is_symbols, timing, rng);
         let lacks_urgent = self.asker.waits().is_some_and(|(priority, _)| priority == Priority::Urgent);
-        if is_symbols && crate::knob!("SHOW", 1) > 0 && !lacks_urgent && self.governor.chatter.takes_turn_to_show(now, unheard, timing, rng) {
+        if is_symbols && !lacks_urgent && self.governor.chatter.takes_turn_to_show(now, unheard, timing, rng) {
             self.adverts.show();
         }
     }
@@ -156,7 +155,7 @@ impl Shared {
 
     pub fn hear_label(&mut self, label: u8) {
         self.frame.label = Some(label);
-        self.timers.hear_label(self.seen_at, label);
+        self.timers.labels_heard |= 1 << label;
     }
 
     pub fn hear_piece(&mut self, now: Uptime, is_head: bool, piece: &[u8]) {
@@ -169,9 +168,6 @@ impl Shared {
         let len = self.frame.len.min(2 * arrival.bytes as usize);
         self.make_room_for_symbols(cx.now, &arrival, len);
         self.adverts.relax();
-        let config = self.timers.timing.config;
-        let whole = cx.view.holdings.get(&arrival.id).map_or(0, |holding| holding.spec.len);
-        self.timers.frontier.hear_help(cx.now, arrival.id, config.airtime_us(len), config.airtime_us(whole as usize));
         self.timers.is_source = false;
         self.timers.backoff.relieve(self.timers.timing.config.airtime_us(len));
         let bytes = (len + self.config.frame_overhead) as u64;
@@ -179,16 +175,13 @@ impl Shared {
     }
 
     pub fn hear_advert(&mut self, cx: &mut Context<'_>, heard: &Advert) {
-        if self.frame.nonce.replace(heard.nonce).is_some() {
+        if std::mem::replace(&mut self.frame.has_advert, true) {
             return;
         }
         let (now, timing) = (cx.now, self.timers.timing);
         let is_new = self.timers.hear_nonce(now, heard.nonce);
         if is_new {
             cx.effects.met(now, cx.view, heard);
-        }
-        if heard.is_current {
-            self.timers.frontier.hear_neighbour(now, heard.nonce, false, &timing);
         }
         self.timers.backoff.hear_crowd(now, heard.crowd.into(), &timing);
         if is_new && heard.is_arrival() {
@@ -213,7 +206,7 @@ impl Shared {
         // A spent budget pays for no guesses, and for no repeats that nobody has asked for.
         if holds_back {
             self.outbox.statements.forgo_repeats();
-        } else if self.timers.is_quiet && crate::knob!("IMPLY", 0) > 0
+        } else if self.timers.is_quiet
             && let Some(request) = advert::implied_request(cx.view, heard, timing.config.mtu)
         {
             self.serve(cx, &request);
@@ -226,7 +219,6 @@ impl Shared {
         if self.frame.requests > MAX_REQUESTS {
             return;
         }
-        if crate::knob!("AVOID", 1) > 0 { request.senders.iter().take(2).for_each(|label| self.timers.hear_label(cx.now, *label)); }
         // A holder may pass over a request that follows another, so it stands in only if this device needs that one too.
         // On a quiet link there is room for both, and the holder may not hear that neighbour. A crowd that arrives all
         // at once only sounds quiet, since its frames collide.
@@ -297,9 +289,6 @@ impl Shared {
     pub fn polled(&mut self, now: Uptime) {
         self.seen_at = now;
         let (Some(unheard), Some((charge, airtime_us))) = (self.radio.polled(now), self.leaving.take()) else { return };
-        if crate::knob!("JAM", 8) > 0 && unheard >= crate::knob!("JAM", 8) as f64 {
-            self.asker.feel_jam(now, &self.timers.timing);
-        }
         if self.radio.rate_bps() != self.timers.timing.config.rate_bps {
             self.measure(self.config, self.path);
         }

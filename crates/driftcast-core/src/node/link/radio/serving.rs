@@ -29,10 +29,6 @@ impl Shared {
         let (now, timing) = (cx.now, self.timers.timing);
         let Some(holding) = cx.view.tagged(request.tag) else { return false };
         let (spec, partial) = (&holding.spec, holding.partial());
-        let bytes: u64 = request.needs.iter().map(|need| u64::from(*need) * u64::from(spec.symbol_size)).sum();
-        if let Some(nonce) = self.frame.nonce.filter(|_| spec.len > 4 * timing.short_bytes()) {
-            self.timers.frontier.hear_neighbour(now, nonce, 3 * bytes > spec.len.min(9_000_000), &timing);
-        }
         let known = self.outbox.streams.all.iter().find(|stream| stream.spec.id == spec.id);
         let is_chosen = known.and_then(|stream| stream.tenure.as_ref()).is_some_and(|it| it.is_chosen_by(request));
         // A partial holder has little that is new, so it volunteers only in a small and quiet group, to one who has no sender at all.
@@ -60,13 +56,7 @@ impl Shared {
             stream.lapses_at = now + patience_us;
         }
         stream.is_worn_on_air = self.governor.asked(now, spec.id, spec.len, held_bytes, &timing);
-        if request.is_jammed {
-            self.governor.hear_of_jam(now, spec.id, &timing, &mut self.timers.rng);
-            self.governor.hear_of_turn(now, request.busy_slots, &timing);
-        }
         let tenure = stream.tenure.get_or_insert_with(|| Tenure::new(now, &mut self.timers));
-        tenure.age(now, request, lull_us, &self.timers);
-        if tenure.bow(now, request, &self.timers) { return false; }
         if !is_asked {
             tenure.give_way(now, request, &self.timers);
             return false;
@@ -76,7 +66,7 @@ impl Shared {
         // The round trip may be far longer than the slots suggest, and a reserve cannot pay for each repeat within it.
         let request_age_us = request_age_us.max(cx.allowance.upkeep_bytes.map_or(0, |_| 2 * FIRST_RATIONED_US));
         let is_served = stream.hear(cx, request, now.earlier_by(request_age_us));
-        let turn_at = if self.timers.is_source || partial.is_some() { Uptime(0) } else { self.timers.frontier.turn_at(spec.id, self.timers.others()) };
+        let bytes = request.needs.iter().map(|need| u64::from(*need) * u64::from(spec.symbol_size)).sum();
         let gap_us = self.governor.chatter.gap_us(
             now,
             timing.config.airtime_us(REPORT_BYTES),
@@ -84,8 +74,7 @@ impl Shared {
             false,
             &timing,
         );
-        let call = Call { request, priority: stream.priority, bytes, gap_us, lull_us, turn_at };
-        stream.tenure.iter_mut().for_each(|it| it.is_ranked = turn_at > Uptime(0) && spec.len > 4 * timing.short_bytes());
+        let call = Call { request, priority: stream.priority, bytes, gap_us, lull_us };
         stream.tenure.iter_mut().for_each(|tenure| tenure.hear(now, &call, &mut self.timers));
         is_served
     }
@@ -115,8 +104,6 @@ impl Shared {
             let met_us = stream.overhear(branch).map(|bytes| {
                 // Padding a frame must not make its sender seem better.
                 let len = self.frame.len.min(bytes + bytes / 4);
-                let spec = self.outbox.streams.all[place].spec;
-                self.timers.frontier.hear_help(now, spec.id, timing.config.airtime_us(len), timing.config.airtime_us(spec.len as usize));
                 let met_us =
                     if bytes > 0 { self.count_service(now, place, len, self.radio.turn_us(len), false) } else { 0 };
                 met_us * if self.radio.is_blind() { BLIND_CAUTION } else { 1 }
@@ -156,7 +143,7 @@ impl Shared {
         );
         let streams = &mut self.outbox.streams.all;
         streams[place].is_worn_on_air = self.governor.is_worn(id);
-        if crate::knob!("DEFER", 1) > 0 && own == most && !streams[place].is_worn(timing) {
+        if own == most && !streams[place].is_worn(timing) {
             let lesser = streams.iter_mut().filter(|stream| stream.spec.id != id && stream.priority <= priority);
             lesser.for_each(|stream| stream.defer(now, airtime_us, timing));
         }
@@ -192,7 +179,7 @@ impl Shared {
         for stream in &mut self.outbox.streams.all {
             let is_awaited = is_line && !stream.is_worn(&timing) && !stream.tenure.iter().any(Tenure::is_passed_over);
             let is_equal = arrival.priority == stream.priority && !is_awaited;
-            if crate::knob!("DEFER", 1) > 0 && (arrival.priority > stream.priority || is_equal) {
+            if arrival.priority > stream.priority || is_equal {
                 stream.defer(now, timing.config.airtime_us(len), &timing);
                 self.governor.displaced(now, stream.spec.id, self.radio.turn_us(len), &timing);
             }

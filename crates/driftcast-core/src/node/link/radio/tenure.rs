@@ -53,11 +53,6 @@ pub struct Tenure {
     chosen: (u64, u64),
     offer: Offer,
     yields_until: Uptime,
-    named_at: Uptime,
-    pub is_ranked: bool,
-    is_challenger: bool,
-    turn_at: Uptime,
-    bows_until: Uptime,
 }
 
 /// What the next frame is, if no asker has chosen it.
@@ -96,7 +91,6 @@ pub struct Call<'a> {
     pub gap_us: u64,
     /// For how long a flood may keep it from being heard again.
     pub lull_us: u64,
-    pub turn_at: Uptime,
 }
 
 /// A liar may call and pose as a sender long before a real asker comes, so this timer's deadline does not grow.
@@ -108,13 +102,9 @@ fn labels(is_forwarding: bool) -> Range<u8> {
     if is_forwarding { PARTIAL_LABEL..LABELS } else { 0..PARTIAL_LABEL }
 }
 
-fn rank(timers: &Timers) -> u8 {
-    ((48 - crate::knob!("RANK", 6)) as f64 - 7.0 * f64::from(timers.frontier.needy()).sqrt()) as u8
-}
-
 impl Calls {
     fn new(now: Uptime, timers: &mut Timers) -> Self {
-        let patience_us = timers.timing.patience_us().min(LONGEST_COVER_US / 4) / crate::knob!("SOON", 1);
+        let patience_us = timers.timing.patience_us().min(LONGEST_COVER_US / 4);
         let overdue_at = now + timers.rng.u64(patience_us..=2 * patience_us);
         let latest_at = now + timers.rng.u64(LONGEST_COVER_US / 2..=LONGEST_COVER_US);
         Self { first_at: now, last_at: now, overdue_at, latest_at, ..Self::default() }
@@ -148,11 +138,6 @@ impl Tenure {
             chosen: (0, 0),
             offer: Offer::None,
             yields_until: now,
-            named_at: now,
- is_ranked: false,
- is_challenger: false,
-            turn_at: now,
- bows_until: now,
         }
     }
 
@@ -185,14 +170,6 @@ impl Tenure {
         self.is_unheeded
     }
 
-    pub fn age(&mut self, now: Uptime, request: &Request, lull_us: u64, timers: &Timers) {
-        let rounds = crate::knob!("LAPSE", 2);
-        if self.has_credit() { self.named_at = now; }
-        if rounds > 0 && !request.senders.is_empty() && !self.is_chosen_by(request) && now.since(self.named_at) > lull_us.max(rounds * timers.timing.round_us()) {
-            self.label = None;
-        }
-    }
-
     pub fn is_chosen_by(&self, request: &Request) -> bool {
         self.label.is_some_and(|label| request.senders.contains(&label))
     }
@@ -213,22 +190,12 @@ impl Tenure {
         }
     }
 
-    pub fn bow(&mut self, now: Uptime, request: &Request, timers: &Timers) -> bool {
-        if let Some(first) = request.senders.first().filter(|it| crate::knob!("BOW", 0) > 0 && **it < PARTIAL_LABEL)
-            && !self.is_chosen_by(request) && (self.label.is_none_or(|own| *first < own) || !self.has_credit() && !request.is_open) {
-            (self.credit_bytes, self.leased_until, self.offer) = (0, None, Offer::None);
-            self.timer.reset(now);
-            self.bows_until = now + crate::knob!("BOW", 0) * timers.timing.round_us();
-        }
-        now < self.bows_until
-    }
-
     /// Takes a request that chooses this sender, or is open.
     pub fn hear(&mut self, now: Uptime, call: &Call<'_>, timers: &mut Timers) {
         let (timing, request) = (timers.timing, call.request);
         self.leased_until.take_if(|until| *until <= now);
         // The deadline counts only while somebody keeps calling.
-        let lull_us = call.lull_us.max(crate::knob!("LULL", 0) * 1_000_000).max(2 * timers.pressing.max_us + timers.pressing.max_floor_us);
+        let lull_us = call.lull_us.max(2 * timers.pressing.max_us + timers.pressing.max_floor_us);
         if self.timer.due_at().is_none() && now.since(self.calls.last_at) > lull_us {
             self.start_afresh(now, timers);
         }
@@ -237,7 +204,6 @@ impl Tenure {
         let window_us = |slots: u8| u64::from(slots.min(WINDOW_SLOTS)) * timing.slot_us;
         let fade_us = if timers.others() <= 1 { window_us(WINDOW_SLOTS).min(LONGEST_FADE_US) } else { 0 };
         let until = now + window_us(request.window_slots).max(fade_us).max((2 * call.gap_us).min(timing.patience_us()));
-        let until = until.max(now + if request.is_jammed { crate::knob!("LEASE", 0) * timing.round_us() } else { 0 });
         let is_chosen = self.is_chosen_by(request);
         if is_chosen {
             self.is_unheeded = false;
@@ -254,7 +220,7 @@ impl Tenure {
             // A radio with a duty cycle may get no turn within a short lease.
             self.credit_bytes = self.credit_bytes.max(PROBE_FRAMES * timing.config.mtu as u64);
             self.start_afresh(now, timers);
-                        self.part_from_twin(now, call.bytes, timers);
+            self.part_from_twin(now, call.bytes, timers);
         } else if !self.has_credit() {
             let is_short = call.bytes <= 2 * timing.short_bytes();
             self.calls.short_bytes = self.calls.short_bytes.max(if is_short { call.bytes } else { 0 });
@@ -266,7 +232,6 @@ impl Tenure {
             // The asker has found a sender, which the probes of those that it did not hear would jam.
             let is_unheard =
                 self.label.is_some() && timers.backoff.holds_answers(now, &timing) && !request.senders.is_empty();
-            self.turn_at = call.turn_at;
             if is_overdue || !(is_covered || is_yielding || is_unheard) {
                 self.offer = if is_overdue { Offer::Overdue } else { Offer::First };
                 self.prompt(now, timers);
@@ -280,7 +245,7 @@ impl Tenure {
         self.timer.prompt(now, |rounds| {
             let Timers { backoff, timing, rng, .. } = timers;
             let turn_us = if self.is_unheeded { backoff.hidden_turn_us(now, timing, rng) } else { 0 };
-            turn_us.max(timers.reply_backoff_us(now, rounds)) + if self.offer == Offer::Overdue && crate::knob!("OD", 0) == 0 { 0 } else { self.turn_at.since(now) }
+            turn_us.max(timers.reply_backoff_us(now, rounds))
         });
     }
 
@@ -289,7 +254,7 @@ impl Tenure {
     fn part_from_twin(&mut self, now: Uptime, asked_bytes: u64, timers: &mut Timers) {
         let (asked_before, sent_bytes) = std::mem::replace(&mut self.chosen, (asked_bytes, 0));
         let is_drowned = asked_before.saturating_sub(asked_bytes) < sent_bytes / WINDOW_GAIN;
-        if is_drowned && timers.others() <= crate::node::link::tuning::LINE_NEIGHBOURS && timers.backoff.is_in_hidden_crowd(now, &timers.timing) && timers.rng.bool() {
+        if is_drowned && timers.backoff.is_in_hidden_crowd(now, &timers.timing) && timers.rng.bool() {
             self.label = self.label.map(|label| timers.draw_label(labels(label >= PARTIAL_LABEL)));
         }
     }
@@ -303,12 +268,6 @@ impl Tenure {
     /// it meets the floor. Help is remembered for `memory_us`.
     pub fn overhear(&mut self, now: Uptime, label: Option<u8>, met_us: Option<u64>, memory_us: u64, timers: &Timers) {
         let (timing, is_better) = (&timers.timing, label <= self.label);
-        let margin = crate::knob!("CHAL", 2) as u8;
-        let is_outdone = margin > 0 && self.is_ranked && label > Some(rank(timers) + crate::knob!("RANK", 6) as u8 + margin - 1) && self.unpreferred < 2;
-        if is_outdone && !self.has_credit() {
-            self.is_challenger = true;
-            return;
-        }
         if is_better || !self.has_credit() {
             self.covered_until = (self.covered_until.max(now) + met_us.unwrap_or(0)).min(now + memory_us);
         }
@@ -360,10 +319,7 @@ impl Tenure {
         if is_ready && self.timer.is_due(now) {
             self.timer.fire(now, limits(timers));
             self.chosen = (u64::MAX, 0);
-            self.named_at = now;
-            let width = crate::knob!("RANK", 6) as u8;
-            let low = rank(timers);
-            self.label = Some(timers.draw_label(if width > 0 && self.is_ranked && !is_forwarding { low..low + width } else { labels(is_forwarding) }));
+            self.label = Some(timers.draw_label(labels(is_forwarding)));
             // A payload that nobody chooses must still get its floor. The length is random, so that of two hidden
             // senders one is heard alone at the end.
             let doublings = self.unheeded.saturating_add(if timers.others() <= 1 { PAIR_DOUBLINGS } else { 0 });
@@ -376,14 +332,6 @@ impl Tenure {
             let Timers { backoff, timing, .. } = timers;
             if backoff.holds_answers(now, timing) || backoff.is_in_hidden_crowd(now, timing) {
                 self.credit_bytes = PROBE_FRAMES * timers.timing.config.mtu as u64;
-            }
-            if std::mem::take(&mut self.is_challenger) && !is_forwarding {
-                self.credit_bytes = timers.timing.config.bytes_in(timers.timing.round_us());
-                self.offer = Offer::First;
-            }
-            if self.is_ranked && self.offer == Offer::Overdue && crate::knob!("LONG", 0) > 0 && timers.frontier.needy() > 2 {
-                self.credit_bytes = crate::knob!("LONG", 0) * u64::from(timers.frontier.needy().min(24)) * timers.timing.config.mtu as u64;
-                self.offer = Offer::First;
             }
             (self.unheeded, self.unpreferred) = (self.unheeded.saturating_add(1), self.unpreferred.saturating_add(1));
             self.calls = Calls { last_at: self.calls.last_at, ..Calls::new(now, timers) };

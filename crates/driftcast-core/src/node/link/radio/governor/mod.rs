@@ -65,7 +65,6 @@ pub struct Governor {
     /// When the present window ends, and when the hole after it does.
     window_until: Uptime,
     hole_until: Uptime,
-    pause_us: u64,
     /// When the airtime that has gone beyond the ceiling will have been made up for.
     burst_paid_at: Uptime,
     /// Leaves the holes in a burst of this device's ordinary symbols, and of its urgent ones.
@@ -90,8 +89,6 @@ struct Account {
     rests_from: Uptime,
     /// Whether its burst has run out, and has not yet been half made up for.
     is_burst_over: bool,
-    /// Until then it takes turns with senders that this device cannot hear.
-    jammed_until: Uptime,
 }
 
 /// A leaky bucket that, once full, stays shut until it is empty. So traffic comes in bursts, with holes between them.
@@ -172,20 +169,6 @@ impl Governor {
         account.is_worn()
     }
 
-    /// An asker says that hidden senders of the payload collide.
-    pub fn hear_of_jam(&mut self, now: Uptime, id: PayloadId, timing: &Timing, rng: &mut Rng) {
-        self.pause_us = rng.u64(hole_us(timing) / 2..=3 * hole_us(timing) / 2) * crate::knob!("SCALE", 1);
-        for account in self.accounts.iter_mut().filter(|account| account.id == id) {
-            account.jammed_until = now + crate::knob!("HOLD", 8) * timing.round_us();
-        }
-    }
-
-    pub fn hear_of_turn(&mut self, now: Uptime, slots: u8, timing: &Timing) {
-        if crate::knob!("NAV", 0) > 0 && slots > 0 && now >= self.window_until + 2 * timing.slot_us && now < self.hole_until {
-            self.hole_until = (now + u64::from(slots) * timing.slot_us).min(self.window_until + hole_us(timing) * crate::knob!("SCALE", 1) * crate::knob!("NAV", 0) / 10);
-        }
-    }
-
     /// Whether the payload has been asked for before.
     pub fn knows(&self, id: PayloadId) -> bool {
         self.account(id).is_some()
@@ -205,11 +188,9 @@ impl Governor {
     /// The first symbols after a hole open a window for all who hear them. Symbols in a hole put its end off, so devices
     /// that are out of step fall into step, as pulse-coupled oscillators do.
     pub fn carried(&mut self, now: Uptime, airtime_us: u64, is_symbols: bool, timing: &Timing, rng: &mut Rng) {
-        let is_jammed = self.accounts.iter().any(|it| now < it.jammed_until);
-        let hole_us = hole_us(timing) * if is_jammed { crate::knob!("SCALE", 1) } else { 1 };
+        let hole_us = hole_us(timing);
         if is_symbols && now >= self.hole_until {
-            let share = if self.accounts.iter().any(|it| now < it.jammed_until) { crate::knob!("DUTY", 50) as f64 / 100.0 } else { CEILING };
-            self.window_until = now + (hole_us as f64 * share / (1.0 - share)) as u64;
+            self.window_until = now + (hole_us as f64 * CEILING / (1.0 - CEILING)) as u64;
             // Senders that cannot hear each other must not stay in step, or they would always collide.
             let jitter_us = (hole_us as f64 * HOLE_JITTER) as u64;
             self.hole_until = self.window_until + rng.u64(hole_us - jitter_us..=hole_us + jitter_us);
@@ -230,7 +211,7 @@ impl Governor {
         let most_wear_us = account.worn_us + (account.worn_us / 4).min(timing.patience_us());
         account.wear_us = (account.wear_us + service.airtime_us).min(most_wear_us);
         account.rests_from = now + timing.patience_us() / 2;
-        let share = if now < account.jammed_until { crate::knob!("JFLOOR", 45) as f64 / 100.0 } else if account.is_worn() { WORN_FLOOR } else { FRESH_FLOOR };
+        let share = if account.is_worn() { WORN_FLOOR } else { FRESH_FLOOR };
         let mut met_us = (service.turn_us as f64 / share / service.part) as u64;
         if account.is_worn() {
             // It goes round as often as askers try again, or if it is large, at least once before they give up.
@@ -244,7 +225,7 @@ impl Governor {
             met_us = met_us.max(2 * rest_us);
         }
         met_us = met_us.min(LONGEST_WAIT_US);
-        account.floor.pour(now, met_us, if now < account.jammed_until && crate::knob!("FLOOR", 1) > 0 { self.pause_us } else { hole_us(timing) }, timing.help_memory_us(account.is_worn()));
+        account.floor.pour(now, met_us, hole_us(timing), timing.help_memory_us(account.is_worn()));
         met_us
     }
 
@@ -276,12 +257,11 @@ impl Governor {
         if priority == Priority::Carried {
             // It must not use up the burst of the next payload that somebody waits for.
             ceiling_at = ceiling_at.max(self.burst_paid_at.earlier_by(burst_debt_us(0) / 2));
-        } else if !account.is_worn() && now >= account.jammed_until {
+        } else if !account.is_worn() {
             ceiling_at = ceiling_at.min(account.bursts_at(self.burst_paid_at));
         }
 
         let hole_ends_at = self.bursts[usize::from(priority == Priority::Urgent)].opens_at();
-        let turn_at = if now < account.jammed_until && crate::knob!("FLOOR", 1) > 0 { account.floor.opens_at() } else { Uptime(0) };
-        ceiling_at.max(deferred_until).min(account.floor.opens_at()).max(hole_ends_at).max(turn_at)
+        ceiling_at.max(deferred_until).min(account.floor.opens_at()).max(hole_ends_at)
     }
 }
