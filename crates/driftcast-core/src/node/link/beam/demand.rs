@@ -22,6 +22,7 @@ pub const BACKLOG: Group = Group {
     least_wait_s: 10.0,
     most_share: 1.0,
     is_pressing: false,
+    is_typical: false,
 };
 /// A typical listener's wait matters only if it is over this part of the release's age, within these limits.
 const WAIT_PER_AGE: f64 = 1.0 / 600.0;
@@ -183,7 +184,11 @@ impl<'a> Plan<'a> {
         // That costs them more than one capsule of all the steps does.
         let offer = Offer::of(self.view, later, self.config).filter(|_| !self.terms.listeners.are_earlier);
         let fits_capsule = offer.is_some_and(|offer| offer.reach_bytes() >= longer.len);
-        (is_same && !fits_capsule && self.view.is_whole(own.id)).then_some(Sequel::Appended(bytes))
+        (is_same
+            && bytes as f64 > k!("APP", 1) * typical_bytes(shortcut) as f64
+            && !fits_capsule
+            && self.view.is_whole(own.id))
+        .then_some(Sequel::Appended(bytes))
     }
 
     /// The old roots are one item and the young ones another. Each goes out oldest first, since a device can take them
@@ -231,7 +236,7 @@ impl<'a> Plan<'a> {
         let (weight, least_wait_s) = ((1.0 + age_s / URGENT_S).recip().max(BACKLOG.weight), least_wait_s(age_s));
         let later = if log_bytes > 0 { Lack::Changes } else { Lack::Backlog };
         let lack = if age_s < NEWS_S { Lack::News } else { later };
-        let typical = Group { lack, weight, least_wait_s, is_pressing, ..BACKLOG };
+        let typical = Group { lack, weight, least_wait_s, is_pressing, is_typical: true, ..BACKLOG };
         let few_bytes = log_bytes.min(FEW_CHANGES * typical_bytes.max(LEAST_CHANGE_BYTES));
         let mut newer_bytes = 0;
         for spec in release.payloads().take(release.segments.len() + usize::from(!release.opens_with_checkpoint)) {

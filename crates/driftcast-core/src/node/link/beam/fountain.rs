@@ -27,7 +27,6 @@ const ROUND_LEAVES: u32 = 16;
 const OPENING_FRAMES: u32 = 2;
 const ROUND_FRAMES: u32 = OPENING_FRAMES + ROUND_LEAVES;
 const PATTERN_FRAMES: u32 = PATTERN_LEAVES / ROUND_LEAVES * ROUND_FRAMES;
-const THIN_SHARE: f64 = 0.5;
 /// An anchor covers up to this many leaves on each side of it.
 const REACH_LEAVES: u32 = 2 * ROUND_LEAVES;
 /// In a lane of its own, the smallest change takes about this much in ten minutes: statements, anchors and spare symbols.
@@ -97,10 +96,14 @@ impl OnAir {
     /// The bare airtime of so much content. Like a payload's, it leaves proofs and anchors to a floor's margin. It does count
     /// the urgent leaves that a listener hears after it has the urgent entries.
     pub fn airtime_s(&self, bytes: u64, config: &LinkConfig) -> f64 {
-        let leaves = PATTERN_LEAVES - u32::from(self.description.table_leaves);
-        let useful = (leaves - u32::from(self.description.urgent_leaves)).max(1);
-        let frames = bytes as f64 / self.frame_bytes() as f64 * f64::from(leaves) / f64::from(useful);
+        let frames = bytes as f64 / self.frame_bytes() as f64 / self.useful_part();
         TABLE_MARGIN * frames * config.airtime_us(self.frame_bytes()) as f64 / 1e6
+    }
+
+    /// The part of its content's symbols that a listener can use once it has the urgent entries.
+    pub fn useful_part(&self) -> f64 {
+        let leaves = PATTERN_LEAVES - u32::from(self.description.table_leaves);
+        f64::from((leaves - u32::from(self.description.urgent_leaves)).max(1)) / f64::from(leaves.max(1))
     }
 
     fn frame_bytes(&self) -> usize {
@@ -138,8 +141,6 @@ impl OnAir {
 pub struct FountainLane {
     on_air: OnAir,
     pub mtu: usize,
-    /// Whether it has so little of the beam that a stay holds under two patterns. It then sends only their first rounds.
-    is_thin: bool,
     next: u32,
     /// The last frames of the edition before.
     closing: VecDeque<Vec<u8>>,
@@ -147,26 +148,25 @@ pub struct FountainLane {
 
 impl FountainLane {
     /// It starts with the description and the table, in a random pattern, so that blind senders seldom repeat each other.
-    pub fn new(on_air: &OnAir, mtu: usize, share: f64, rng: &mut Rng) -> Self {
+    pub fn new(on_air: &OnAir, mtu: usize, rng: &mut Rng) -> Self {
         let next = rng.u32(..LEAVES / PATTERN_LEAVES) * PATTERN_FRAMES;
-        Self { on_air: on_air.clone(), mtu, is_thin: share < THIN_SHARE, next, closing: VecDeque::new() }
+        Self { on_air: on_air.clone(), mtu, next, closing: VecDeque::new() }
     }
 
     /// An edition ends as it began. Otherwise a listener who came since its last table could never use what it has heard.
-    pub fn go_on_to(self, on_air: &OnAir, share: f64, rng: &mut Rng) -> Self {
+    pub fn go_on_to(self, on_air: &OnAir, rng: &mut Rng) -> Self {
         if self.on_air.description == on_air.description {
-            return Self { is_thin: share < THIN_SHARE, ..self };
+            return self;
         }
         let first = self.next.next_multiple_of(PATTERN_FRAMES);
         let frames = first..first + OPENING_FRAMES + u32::from(self.on_air.description.table_leaves);
         let closing = frames.filter_map(|number| self.on_air.frame(number, self.mtu)).collect();
-        Self { closing, ..Self::new(on_air, self.mtu, share, rng) }
+        Self { closing, ..Self::new(on_air, self.mtu, rng) }
     }
 
     pub fn next_frame(&mut self, counters: &mut Counters) -> Option<Vec<u8>> {
         let frame = self.closing.pop_front().or_else(|| {
-            let skips = self.is_thin && self.next % PATTERN_FRAMES == ROUND_FRAMES;
-            let number = if skips { self.next.next_multiple_of(PATTERN_FRAMES) } else { self.next };
+            let number = self.next;
             self.next = (number + 1) % (LEAVES / PATTERN_LEAVES * PATTERN_FRAMES);
             self.on_air.frame(number, self.mtu)
         })?;

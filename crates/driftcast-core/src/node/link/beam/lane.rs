@@ -38,13 +38,11 @@ impl Lane {
     ) -> Option<Self> {
         match (kept, &item.capsule) {
             (Some(Self::Shards(kept)), _) => Some(Self::Shards(kept)),
-            (Some(Self::Fountain(kept)), _) => {
-                Some(Self::Fountain(kept.go_on_to(view.fountain?, item.share, &mut site.rng)))
-            }
+            (Some(Self::Fountain(kept)), _) => Some(Self::Fountain(kept.go_on_to(view.fountain?, &mut site.rng))),
             (Some(Self::Plain(kept)), _) => Plain::new(item, Some(kept), site, view, effects).map(Self::Plain),
             (None, Some(offer)) => Some(Self::Shards(Shards::new(offer.clone(), &mut site.rng))),
             (None, None) if item.statement.head().kind == Kind::Description => {
-                Some(Self::Fountain(FountainLane::new(view.fountain?, site.config.mtu, item.share, &mut site.rng)))
+                Some(Self::Fountain(FountainLane::new(view.fountain?, site.config.mtu, &mut site.rng)))
             }
             (None, None) => Plain::new(item, None, site, view, effects).map(Self::Plain),
         }

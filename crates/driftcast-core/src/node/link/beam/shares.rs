@@ -6,7 +6,7 @@
 //! 4. What they leave goes to everything.
 
 /// The contact after which a device is promised the latest version.
-const PROMISE_S: f64 = 600.0;
+pub const PROMISE_S: f64 = 600.0;
 /// Floors are granted to needs that take at most this much bare airtime between them.
 pub const ROOM_S: f64 = PROMISE_S / 2.0;
 /// A floor is this many times the bare airtime, which allows for proofs, repeated statements and the mean loss.
@@ -21,7 +21,7 @@ const LEAST_FRAME_S: f64 = 0.5;
 /// floor pays for those two at least this often, however few symbols are needed.
 pub const OPENING_GAP_S: f64 = 50.0;
 /// Floors are scaled down to this, so that a revocation is never left with its floor alone.
-const MOST_FLOORS: f64 = 0.95;
+pub const MOST_FLOORS: f64 = 0.95;
 /// Floors beyond what is promised leave the newest revocation what brings it in this much bare airtime, within these limits.
 const URGENT_WAIT_S: f64 = 5.0;
 const LEAST_URGENT: [f64; 2] = [1.0 / 3.0, 2.0 / 3.0];
@@ -81,6 +81,8 @@ pub struct Group {
     pub most_share: f64,
     /// Whether these bytes are of the newest revocation's class.
     pub is_pressing: bool,
+    /// Whether they are what most listeners lack of their release.
+    pub is_typical: bool,
 }
 
 impl Need {
@@ -106,6 +108,19 @@ impl Need {
         (self.airtime_s / URGENT_WAIT_S).clamp(LEAST_URGENT[0], LEAST_URGENT[1]).min(self.vessel().cap)
     }
 
+    /// What brings a small need in about two minutes.
+    pub fn quick_share(&self) -> f64 {
+        (CHANGE_FLOORS * self.floor()).min(MOST_FOR_CHANGE)
+    }
+
+    pub fn can_have_floor(&self) -> bool {
+        !self.lacks(Lack::Revocation) && self.airtime_s + self.later_s <= ROOM_S
+    }
+
+    pub fn is_small_change(&self) -> bool {
+        (self.lacks(Lack::News) || self.lacks(Lack::Changes)) && self.floor() < MOST_FOR_CHANGE
+    }
+
     pub fn lacks(&self, lack: Lack) -> bool {
         self.group.lack == lack
     }
@@ -121,12 +136,11 @@ pub fn all_fit<'a>(needs: impl IntoIterator<Item = &'a Need>, count: usize) -> b
 pub fn shares(needs: &[Need], floors: &[f64], most_urgent: f64) -> Vec<f64> {
     let mut shares = floors.to_vec();
 
-    let is_small = |need: &&Need| need.floor() < MOST_FOR_CHANGE;
-    let changes = needs.iter().filter(|need| need.lacks(Lack::News) || need.lacks(Lack::Changes)).filter(is_small);
+    let changes = needs.iter().filter(|need| need.is_small_change());
     let quicken = |need: &Need| {
         // A listener who leaves without these must fetch them again with the class's next revocation.
         let haste = if need.group.is_pressing && newest(needs).all(|it| it.item != need.item) { 2.0 } else { 1.0 };
-        Vessel { gain: 1.0, cap: haste * (CHANGE_FLOORS * need.floor()).min(MOST_FOR_CHANGE), item: need.item }
+        Vessel { gain: 1.0, cap: haste * need.quick_share(), item: need.item }
     };
     let (revocations, others): (Vec<&Need>, Vec<_>) = needs.iter().partition(|need| need.lacks(Lack::Revocation));
     let had: f64 = revocations.iter().map(|need| need.group.weight * floors[need.item]).sum();
@@ -146,8 +160,7 @@ pub fn shares(needs: &[Need], floors: &[f64], most_urgent: f64) -> Vec<f64> {
 /// Every need is promised its floor if the beam can carry them all in half of the time. If not, the news is promised its
 /// floors if that fits. The rest fill that time cheapest first, starting with the newest revocation's class.
 pub fn floors(needs: &[Need], count: usize) -> Vec<f64> {
-    let mut order =
-        Vec::from_iter(needs.iter().filter(|it| !it.lacks(Lack::Revocation) && it.airtime_s + it.later_s <= ROOM_S));
+    let mut order = Vec::from_iter(needs.iter().filter(|it| it.can_have_floor()));
     let news = order.iter().copied().filter(|need| need.lacks(Lack::News));
     let (is_all_promised, is_news_promised) = (all_fit(needs, count), all_fit(news, count));
     let is_first = |need: &Need| is_all_promised || need.is_promised || (is_news_promised && need.lacks(Lack::News));
@@ -218,12 +231,13 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::node::link::beam::demand::BACKLOG;
 
     const ITEMS: usize = 8;
 
     fn need(item: usize, lack: Lack, airtime_s: f64, weight: f64) -> Need {
         let is_pressing = lack == Lack::Revocation;
-        let group = Group { lack, bytes: 0, later_bytes: 0, weight, least_wait_s: 0.1, most_share: 1.0, is_pressing };
+        let group = Group { lack, weight, least_wait_s: 0.1, is_pressing, ..BACKLOG };
         Need { item, group, airtime_s, later_s: 0.0, frame_s: 0.0, opening_s: 0.0, is_promised: false }
     }
 

@@ -1,13 +1,14 @@
-//! The needs that a beam's [fountain](super::fountain) takes over, and the floor that it has in place of theirs.
+//! Divides the floors between a beam's [fountain](super::fountain) and the plain lanes of the changes that it carries.
 //!
-//! Their own lanes stay, for programs that cannot read the fountain, with whatever the later steps of the [shares] give them.
+//! Earlier programs read only those lanes, and a beam cannot tell who listens. So the fountain first gets what keeps the
+//! ten minutes, then the lanes do, and only what is left makes the fountain faster.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::demand::{self, BACKLOG, NEWS_S, Terms};
 use super::fountain::{FountainShape, LONGEST_GAP_US, OnAir};
 use super::item::Item;
-use super::shares::{self, Group, Lack, Need};
+use super::shares::{self, Group, Lack, MOST_FLOORS, Need, PROMISE_S};
 use super::urgency::{HOUR_S, Urgency};
 use crate::node::job::fountain::LEAST_ENTRIES;
 use crate::node::link::{LinkConfig, Traffic, View};
@@ -15,15 +16,17 @@ use crate::payload::fountain::Entry;
 use crate::statement::{Kind, Release};
 
 /// Changes may come nearly as fast as a truck that listens now and then can take them, and it can solve for none until it has
-/// caught up. So the floor also brings the changes under each of these ages, so many times sooner than in ten minutes.
+/// caught up. So *haste* brings the changes under each of these ages so many times sooner than in ten minutes.
 const HASTES: [(f64, f64); 2] = [(RECENT_S, 8.0), (NEWS_S, 2.5)];
 const RECENT_S: f64 = 0.5 * HOUR_S;
 /// This earns the largest floor, and leaves room for roots.
 const MOST_AIRTIME_S: f64 = 0.96 * shares::ROOM_S;
-/// The haste is cut by this factor until it takes no other need's promise.
-const YIELDING: f64 = 0.97;
-/// However little it has, its floor pays for a round in each [`shares::OPENING_GAP_S`], and up to this many out of what it saves.
-const MOST_ROUNDS: f64 = 1.75;
+/// This part of a small change's floor is enough for a listener who stays tuned in.
+const STEADY_PART: f64 = 0.35;
+/// A lane whose symbols add up with the fountain's does this part as well, since it repeats its statement and anchors.
+const LANE_YIELD: f64 = 0.65;
+/// The fountain has the revocations too, so it and the lanes may take more than other floors do.
+const MOST_TOGETHER: f64 = 0.98;
 /// A revocation has the beam until the fountain has it too, or until a later heartbeat than its own shows it to be this old.
 const HEAD_START_S: f64 = 30.0;
 
@@ -37,123 +40,219 @@ pub fn floors(
 ) -> Vec<f64> {
     let is_allowed = !terms.holds_back && !terms.listeners.are_earlier;
     let plain = shares::floors(needs, items.len());
-    let Some(takeover) = is_allowed.then(|| Takeover::of(view, config)).flatten() else { return plain };
-    let served: BTreeMap<_, _> =
-        (0..).zip(&*items).filter_map(|(at, it)| Some((at, takeover.served_bytes(it)?))).collect();
-    let is_served = |need: &Need| !need.lacks(Lack::Revocation) && served.get(&need.item) >= Some(&need.group.bytes);
-    let by_item = needs.chunk_by(|a, b| a.item == b.item);
-    let saved = by_item.map(|own| own.iter().filter(|it| is_served(it)).map(Need::floor).fold(0.0, f64::max)).sum();
-    let is_kept = needs.iter().filter(|it| is_served(it)).all(|it| plain[it.item] >= 0.99 * it.floor());
-    // Every program reads plain lanes, so they stay for as long as they keep the promise.
-    if is_kept && (!takeover.is_busy() || shares::all_fit(needs, items.len())) {
+    let Some(takeover) = is_allowed.then(|| Takeover::of(view, config, items, needs)).flatten() else { return plain };
+    let is_kept = takeover.served.iter().all(|it| plain[it.need.item] >= 0.99 * it.need.floor());
+    if is_kept && !takeover.is_rush() {
         return plain;
     }
-    let mut rest: Vec<_> = needs.iter().copied().filter(|need| !is_served(need)).collect();
-    // The fountain is of no use without the roots, so it must not take their room.
-    // Nor may it take that of the steps to the newest revocation.
-    for need in &mut rest {
-        let Item { statement, payload, .. } = &items[need.item];
-        let is_whole = need.lacks(Lack::Backlog) && payload.is_some_and(|spec| spec.len == need.group.bytes);
-        need.is_promised = statement.head().kind == Kind::Root || (need.group.is_pressing && !is_whole);
-    }
-    let place = items.len();
     items.push(Item { is_fast: true, ..Item::of(takeover.on_air.description.statement(), Traffic::Ordinary) });
-    takeover.add_needs(place, saved, &mut rest);
-    shares::floors(&rest, items.len())
+    takeover.floors(shares::all_fit(needs, items.len()))
+}
+
+/// Floors by item, which the beam may have no room for.
+type Wish = BTreeMap<usize, f64>;
+
+/// What a listener lacks of the fountain's content.
+#[derive(Clone, Copy)]
+struct Lacked {
+    /// It lacks the releases under this age.
+    age_s: f64,
+    /// Whether it lacks no more of each than most listeners do.
+    is_typical: bool,
+}
+
+const NEWS: Lacked = Lacked { age_s: NEWS_S, ..CONTENT };
+const LATEST: Lacked = Lacked { is_typical: true, ..CONTENT };
+const CONTENT: Lacked = Lacked { age_s: f64::INFINITY, is_typical: false };
+
+/// A release that the beam carries.
+struct Carried<'a> {
+    release: &'a Release,
+    age_s: f64,
+    /// What the edition has of it.
+    entry: Option<&'a Entry>,
+    /// The place of its newest payload's item.
+    item: Option<usize>,
+}
+
+impl Carried<'_> {
+    fn bytes(&self, lacked: Lacked) -> u64 {
+        let most_bytes = if lacked.is_typical { demand::typical_bytes(self.release) } else { u64::MAX };
+        let entry = self.entry.filter(|_| self.age_s < lacked.age_s);
+        entry.map_or(0, |entry| u64::from(entry.statement.len) + entry.ending_bytes().min(most_bytes))
+    }
+}
+
+/// A need that the fountain meets for the programs that can read it.
+struct Served {
+    need: Need,
+    /// The age of its release.
+    age_s: f64,
 }
 
 struct Takeover<'a> {
     on_air: &'a OnAir,
     config: &'a LinkConfig,
-    shape: FountainShape,
     urgency: Urgency<'a>,
-    /// The beam's releases, each with its entry if the edition has one.
-    releases: Vec<(&'a Release, Option<&'a Entry>)>,
+    releases: Vec<Carried<'a>>,
+    served: Vec<Served>,
+    unserved: Vec<Need>,
+    /// The fountain's place, which is after all other items.
+    place: usize,
 }
 
 impl<'a> Takeover<'a> {
     /// `None` unless the edition fits the beam's frames, the beam is crowded, and the edition has some of its releases.
-    fn of(view: View<'a>, config: &'a LinkConfig) -> Option<Self> {
+    fn of(view: View<'a>, config: &'a LinkConfig, items: &[Item], needs: &[Need]) -> Option<Self> {
         let (on_air, shape) = view.fountain.zip(FountainShape::of(config))?;
-        let releases: Vec<_> = demand::releases(view).map(|release| (release, on_air.entry(release))).collect();
-        let count = releases.iter().filter(|(_, entry)| entry.is_some()).count();
         let urgency = Urgency::new(view.catalog, demand::releases(view));
+        let releases = Vec::from_iter(demand::releases(view).map(|release| {
+            let is_newest = |spec| release.payloads().next() == Some(&spec);
+            let item =
+                items.iter().position(|it| it.statement == *release.statement() && it.payload.is_none_or(is_newest));
+            Carried { release, age_s: urgency.release_age_s(release), entry: on_air.entry(release), item }
+        }));
+        let count = releases.iter().filter(|it| it.entry.is_some()).count();
         let suits = releases.len() >= shape.least_classes
             && count >= LEAST_ENTRIES
             && on_air.description.symbol_size <= shape.symbol_size;
-        suits.then_some(Self { on_air, config, shape, urgency, releases })
-    }
-
-    /// Whether changes come so fast that trucks would fall behind before their lanes had filled the beam.
-    fn is_busy(&self) -> bool {
-        let listed = self.releases.iter().filter(|(_, entry)| entry.is_some());
-        listed.filter(|(release, _)| self.urgency.release_age_s(release) < RECENT_S).count() >= LEAST_ENTRIES
-    }
-
-    /// How many of an item's last bytes the fountain has, or will have in its next edition.
-    fn served_bytes(&self, item: &Item) -> Option<u64> {
-        let (release, entry) = self.releases.iter().find(|(release, _)| *release.statement() == item.statement)?;
-        let is_awaited = self.urgency.release_age_s(release) <= LONGEST_GAP_US as f64 / 1e6;
-        let bytes = entry.map(|entry| entry.ending.iter().map(|unit| u64::from(unit.len)).sum());
-        let has_ending = item.payload.is_none_or(|spec| release.payloads().next() == Some(&spec));
-        bytes.or(is_awaited.then_some(self.shape.most_ending_bytes())).filter(|_| has_ending)
-    }
-
-    /// `saved` is the sum of the floors that it replaces.
-    fn add_needs(&self, item: usize, saved: f64, needs: &mut Vec<Need>) {
-        let left_out = self.releases.iter().filter(|(_, entry)| entry.is_none());
-        let roots_s = self.urgency.roots().map(|(_, age_s)| age_s).filter(|age_s| *age_s < RECENT_S);
-        let left_out_s =
-            left_out.map(|(it, _)| self.urgency.urgent_age_s(it)).chain(roots_s).fold(f64::INFINITY, f64::min);
-        // Beside a new root, or a revocation that is too large for it, the fountain is only ordinary news.
-        let goes_first = left_out_s >= NEWS_S;
-        let need = |lack, airtime_s: f64| {
-            let (group, airtime_s) = (Group { lack, is_pressing: true, ..BACKLOG }, airtime_s.min(MOST_AIRTIME_S));
-            Need {
-                item,
-                group,
-                airtime_s,
-                later_s: 0.0,
-                frame_s: 0.0,
-                opening_s: 0.0,
-                is_promised: goes_first && lack == Lack::News,
+        let serve = |need: Need| {
+            let &Carried { age_s, entry, .. } = releases.iter().find(|it| it.item == Some(need.item))?;
+            let is_in_next_edition = age_s <= LONGEST_GAP_US as f64 / 1e6;
+            let bytes = entry.map(Entry::ending_bytes).or(is_in_next_edition.then_some(shape.most_ending_bytes()))?;
+            (need.group.bytes <= bytes).then_some(Served { need, age_s })
+        };
+        let (mut served, mut unserved) = (Vec::new(), Vec::new());
+        for need in needs {
+            match serve(*need).filter(|_| !need.lacks(Lack::Revocation)) {
+                Some(it) => served.push(it),
+                None => unserved.push(Need { is_promised: outranks_fountain(need, &items[need.item]), ..*need }),
             }
-        };
-        let round_s = self.on_air.round_s(self.config);
-        let opening_s = (saved * shares::OPENING_GAP_S).clamp(round_s, MOST_ROUNDS * round_s);
-        if left_out_s < HEAD_START_S {
-            return needs.push(Need { opening_s: round_s, ..need(Lack::News, 0.0) });
         }
-        needs.push(Need { opening_s, ..need(Lack::News, 0.0) });
-        let [news_s, all_s] = [NEWS_S, f64::INFINITY].map(|age_s| self.airtime_s(age_s, |_| u64::MAX));
-        needs.extend([need(Lack::News, news_s), need(Lack::Changes, all_s)]);
-        if !goes_first {
-            return;
-        }
-        let promises = |more: &Need| {
-            let all = || needs.iter().chain([more]);
-            let fit = |is_counted: fn(&&Need) -> bool| {
-                let possible = all().filter(|it| it.airtime_s + it.later_s <= shares::ROOM_S);
-                shares::all_fit(possible.filter(is_counted), item + 1)
-            };
-            [shares::all_fit(all(), item + 1), fit(|it| it.lacks(Lack::News)), fit(|it| it.is_promised)]
-        };
-        let hastes = HASTES.map(|(age_s, haste)| haste * self.airtime_s(age_s, demand::typical_bytes));
-        let mut haste = need(Lack::News, hastes.into_iter().fold(0.0, f64::max));
-        let promised = promises(&need(Lack::News, 0.0));
-        while haste.airtime_s > news_s && promises(&haste) != promised {
-            haste.airtime_s *= YIELDING;
-        }
-        needs.push(haste);
+        suits.then_some(Self { on_air, config, urgency, releases, served, unserved, place: items.len() })
     }
 
-    /// The bare airtime of the entries under some age, each with its statement and at most `most_bytes` of its ending.
-    fn airtime_s(&self, age_s: f64, most_bytes: impl Fn(&Release) -> u64) -> f64 {
-        let young = self.releases.iter().filter(|(release, _)| self.urgency.release_age_s(release) < age_s);
-        let bytes = young.filter_map(|&(release, entry)| {
-            let ending_bytes: u64 = entry?.ending.iter().map(|unit| u64::from(unit.len)).sum();
-            Some(u64::from(entry?.statement.len) + ending_bytes.min(most_bytes(release)))
-        });
-        self.on_air.airtime_s(bytes.sum(), self.config)
+    /// `all_fit` says whether every need is promised its floor.
+    fn floors(&self, all_fit: bool) -> Vec<f64> {
+        let with = |own: &[Need], is_counted: &dyn Fn(&&Need) -> bool| {
+            shares::floors(&Vec::from_iter(self.unserved.iter().filter(is_counted).chain(own).copied()), self.place + 1)
+        };
+        let rounds = Need { opening_s: self.on_air.round_s(self.config), ..self.need(Lack::News, 0.0) };
+        if self.left_out_s() < k!("HS", HEAD_START_S) {
+            return with(&[rounds], &|_| true);
+        }
+        // Beside a new root, or a revocation that is too large for it, the fountain is only ordinary news.
+        let goes_first = self.left_out_s() >= NEWS_S;
+        let rounds = Need { is_promised: goes_first, ..rounds };
+        let news = Need { is_promised: goes_first, ..self.need(Lack::News, self.airtime_s(NEWS)) };
+        let all = with(&[rounds, news, self.need(Lack::Changes, self.airtime_s(CONTENT))], &|_| true);
+
+        let is_news = |it: &&Need| it.group.is_typical && it.lacks(Lack::News) && it.can_have_floor();
+        let news_fit = shares::all_fit(self.unserved.iter().filter(is_news).chain([&news]), self.place + 1);
+        let is_promised = |it: &&Need| all_fit || it.is_promised || it.is_small_change() || (news_fit && is_news(it));
+        let changes = if all_fit { CONTENT } else { LATEST };
+        let mut promised = with(&[rounds, news, self.need(Lack::Changes, self.airtime_s(changes))], &is_promised);
+
+        let wishes = self.wishes(goes_first);
+        loop {
+            let mut floors = promised.clone();
+            wishes.iter().for_each(|wish| raise(&mut floors, wish, k!("MOST", MOST_TOGETHER)));
+            // The more the lanes have, the less the fountain needs, which leaves them more again.
+            let enough = [NEWS, changes]
+                .map(|lacked| self.floor_beside(&floors, lacked))
+                .into_iter()
+                .fold(rounds.floor(), f64::max);
+            if enough >= 0.99 * promised[self.place] {
+                // What is not promised leaves a revocation what it would have had without the lanes.
+                raise(&mut floors, &all.iter().copied().enumerate().collect(), all.iter().sum());
+                raise(&mut floors, &self.lanes(1.0, |_| true), MOST_FLOORS);
+                return floors;
+            }
+            promised[self.place] = enough;
+        }
     }
+
+    /// What the promised floors leave goes to these, in order.
+    fn wishes(&self, has_haste: bool) -> [Wish; 6] {
+        let hastes = HASTES.map(|(age_s, haste)| {
+            (if haste > 5.0 { k!("H1", 8) } else { k!("H2", 2.5) }) * self.airtime_s(Lacked { age_s, ..LATEST })
+        });
+        let floor = self.need(Lack::News, hastes.into_iter().fold(0.0, f64::max)).floor();
+        let haste = |is_due: bool| Wish::from_iter((is_due && has_haste).then_some((self.place, floor)));
+        let revocations = self.unserved.iter().filter(|it| it.lacks(Lack::Revocation));
+        let revocations = revocations.map(|it| (it.item, it.group.weight * it.quick_share()));
+        let lanes = |part, age_s| self.lanes(part, |it| it.need.group.is_typical && it.age_s < age_s);
+        [
+            lanes(k!("STEADY", STEADY_PART), PROMISE_S),
+            haste(self.is_rush()),
+            revocations.collect(),
+            lanes(1.0, NEWS_S),
+            lanes(1.0, f64::INFINITY),
+            haste(true),
+        ]
+    }
+
+    /// The floor that brings what is `lacked`, with the help of lanes that have these `floors`.
+    fn floor_beside(&self, floors: &[f64], lacked: Lacked) -> f64 {
+        let alone = Need { airtime_s: self.airtime_s(lacked), ..self.need(Lack::News, 0.0) }.floor();
+        let (all_bytes, useful_part) = (self.bytes(lacked).max(1), self.on_air.useful_part());
+        let in_rows = self.releases.iter().filter(|it| it.entry.is_some_and(|entry| entry.rows.len > 0));
+        let help = |it: &Carried<'_>| {
+            Some((floors[it.item?] / useful_part).min(alone * it.bytes(lacked) as f64 / all_bytes as f64))
+        };
+        alone - k!("YIELD", LANE_YIELD) * in_rows.filter_map(help).sum::<f64>()
+    }
+
+    /// By item, one `part` of the floor of some served needs.
+    fn lanes(&self, part: f64, is_counted: impl Fn(&&Served) -> bool) -> Wish {
+        let mut floors = Wish::new();
+        for Served { need, .. } in self.served.iter().filter(is_counted) {
+            let floor = floors.entry(need.item).or_default();
+            *floor = floor.max(part * need.floor());
+        }
+        floors
+    }
+
+    /// In a *rush*, changes keep coming, and their lanes would overfill the beam once they had reached every class.
+    /// Trucks would be too far behind by then. Releases of one minute count once, since a batch says nothing of what follows.
+    fn is_rush(&self) -> bool {
+        let is_recent = |it: &&Served| it.need.group.is_typical && it.age_s < RECENT_S;
+        let minutes = BTreeSet::from_iter(self.served.iter().filter(is_recent).map(|it| (it.age_s / 60.0) as u64));
+        let least_floor = self.lanes(1.0, is_recent).into_values().fold(1.0, f64::min);
+        minutes.len() >= LEAST_ENTRIES && least_floor * self.releases.len() as f64 > MOST_FLOORS
+    }
+
+    /// The age of the newest revocation or new root that the edition lacks.
+    fn left_out_s(&self) -> f64 {
+        let left_out = self.releases.iter().filter(|it| it.entry.is_none());
+        let roots_s = self.urgency.roots().map(|(_, age_s)| age_s).filter(|age_s| *age_s < k!("ROOT", RECENT_S));
+        left_out.map(|it| self.urgency.urgent_age_s(it.release)).chain(roots_s).fold(f64::INFINITY, f64::min)
+    }
+
+    fn need(&self, lack: Lack, airtime_s: f64) -> Need {
+        let (group, airtime_s) = (Group { lack, is_pressing: true, ..BACKLOG }, airtime_s.min(MOST_AIRTIME_S));
+        Need { item: self.place, group, airtime_s, later_s: 0.0, frame_s: 0.0, opening_s: 0.0, is_promised: false }
+    }
+
+    fn airtime_s(&self, lacked: Lacked) -> f64 {
+        self.on_air.airtime_s(self.bytes(lacked), self.config)
+    }
+
+    fn bytes(&self, lacked: Lacked) -> u64 {
+        self.releases.iter().map(|it| it.bytes(lacked)).sum()
+    }
+}
+
+/// The fountain is of no use without the roots, so it must not take their room. Nor may it take that of the steps to the
+/// newest revocation.
+fn outranks_fountain(need: &Need, Item { statement, payload, .. }: &Item) -> bool {
+    let is_whole = need.lacks(Lack::Backlog) && payload.is_some_and(|spec| spec.len == need.group.bytes);
+    statement.head().kind == Kind::Root || (need.group.is_pressing && !is_whole)
+}
+
+/// Raises each floor the same part of the way to the `wish`, until together they reach `limit`.
+fn raise(floors: &mut [f64], wish: &Wish, limit: f64) {
+    let lacked = Vec::from_iter(wish.iter().map(|(&item, floor)| (item, floor - floors[item])).filter(|it| it.1 > 0.0));
+    let part = (limit - floors.iter().sum::<f64>()) / lacked.iter().map(|it| it.1).sum::<f64>();
+    lacked.into_iter().for_each(|(item, more)| floors[item] += more * part.clamp(0.0, 1.0));
 }
