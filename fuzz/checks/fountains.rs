@@ -2,7 +2,7 @@
 
 use arbitrary::Arbitrary;
 use driftcast_core::payload::Span;
-use driftcast_core::payload::fountain::{Edition, Entry, Known, Minted, Rows, Table, UnitName, Window};
+use driftcast_core::payload::fountain::{Edition, Entry, Known, Minted, Table, UnitName, Window};
 use driftcast_core::statement::{Kind, Signer, Unstamped};
 use driftcast_core::storage::Key;
 use driftcast_core::{Bytes, Version, sha256, wire};
@@ -50,11 +50,7 @@ impl Forgery {
                 known.insert(name, bytes);
                 name.at(stripe.into())
             });
-            Entry {
-                statement,
-                ending: vec![ending],
-                rows: Rows { len: [0, 128, 215, 1400][usize::from(stripe / 64)], start: 0 }.after(len.into()),
-            }
+            Entry { statement, ending: vec![ending] }
         };
         let table = Table { urgent_entries: self.urgent_entries % 4, entries: self.entries.map(entry).into() };
         let bytes = self.edit(Damaged::Table, &table.to_bytes());

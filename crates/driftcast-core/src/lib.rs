@@ -71,7 +71,6 @@
 
 #![deny(missing_docs)]
 
-#[rustfmt::skip] macro_rules! k { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<Option<f64>> = std::sync::LazyLock::new(|| std::env::var($n).ok().map(|v| v.parse().unwrap())); V.unwrap_or($d as f64) }} } // HACK
 pub mod budget;
 #[cfg(feature = "lab")]
 pub mod lab;

@@ -20,9 +20,6 @@ const MAX_PARTS: usize = 24;
 /// Returns whether the frame brought something urgent that was new and passed its check.
 pub fn take_in(state: &mut State, link: &mut Link, chains: &mut Chains, clocks: Now, mut frame: &[u8]) -> Traffic {
     // No honest frame has two shards, so only the first is worked on.
-    if k!("OLD", 0) > 0.0 && matches!(frame.first(), Some(6 | 8 | 9)) {
-        return Traffic::Ordinary;
-    } // HACK
     let mut first_shard = Some(chains);
     let (now, earlier, mut traffic) = (clocks.uptime, state.agenda.new_statements().len(), Traffic::Ordinary);
     link.start_frame(state.for_links(), now, frame);

@@ -14,14 +14,14 @@ const BEAM: LinkConfig = LinkConfig { kind: LinkKind::SendOnly, rate_bps: 4000, 
 const DISH: LinkConfig = LinkConfig { kind: LinkKind::ReceiveOnly, ..BEAM };
 
 /// An issuer with a beam.
-struct Uplink {
-    signer: Signer,
-    device: Device,
-    newest: Vec<Published>,
+pub struct Uplink {
+    pub signer: Signer,
+    pub device: Device,
+    pub newest: Vec<Published>,
 }
 
 impl Uplink {
-    fn new(classes: usize, bundle_bytes: usize) -> Self {
+    pub fn new(classes: usize, bundle_bytes: usize) -> Self {
         let mut signer = Signer::new(BEAM.mtu, 12);
         let config = Config { classes: Some([].into()), ..Config::default() };
         let publish = |class: usize| signer.whole(&format!("zone{class}"), &noise(class as u64, bundle_bytes), false);
@@ -32,14 +32,22 @@ impl Uplink {
         uplink
     }
 
-    fn listener(&self) -> Device {
+    pub fn listener(&self) -> Device {
         Device::new(&self.signer, 2, DISH)
     }
 
-    fn add_to(&mut self, class: usize, bytes: usize, urgent: bool) {
+    pub fn add_to(&mut self, class: usize, bytes: usize, urgent: bool) {
         let bundle = [&self.newest[class].bundle[..], &noise(self.signer.time.0, bytes)].concat();
         self.newest[class] = self.signer.step(&format!("zone{class}"), &bundle, urgent);
         self.device.node.import(self.device.now, self.newest[class].parcel());
+    }
+
+    /// Changes the keys, and signs every release again.
+    pub fn rotate(&mut self) {
+        let mut statements = vec![self.signer.rotate(&[])];
+        self.newest = self.newest.iter().map(|old| self.signer.repeat(old)).collect();
+        statements.extend(self.newest.iter().map(|published| published.release.statement().clone()));
+        self.device.node.import(self.device.now, Parcel { statements, payloads: Vec::new() });
     }
 
     fn sign(&self, edition: &Edition) -> Statement {
@@ -47,7 +55,7 @@ impl Uplink {
     }
 
     /// All that the beam sends in that time.
-    fn send(&mut self, seconds: u64) -> Vec<Vec<u8>> {
+    pub fn send(&mut self, seconds: u64) -> Vec<Vec<u8>> {
         let (end, mut frames) = (self.device.now.uptime + seconds * SECOND, Vec::new());
         while self.device.now.uptime < end {
             if let Some(edition) = self.device.node.knowledge().unsigned_edition {
@@ -61,20 +69,20 @@ impl Uplink {
         frames
     }
 
-    fn fountain(&mut self, seconds: u64) -> Vec<Vec<u8>> {
+    pub fn fountain(&mut self, seconds: u64) -> Vec<Vec<u8>> {
         self.send(seconds).into_iter().filter(|frame| is_fountains(frame)).collect()
     }
 
-    fn lacked_by(&self, truck: &Device) -> usize {
+    pub fn lacked_by(&self, truck: &Device) -> usize {
         self.newest.iter().filter(|published| !truck.has(published)).count()
     }
 }
 
-fn airtime_us(frame: &[u8]) -> u64 {
+pub fn airtime_us(frame: &[u8]) -> u64 {
     (frame.len() + BEAM.frame_overhead) as u64 * 8 * SECOND / BEAM.rate_bps
 }
 
-fn is_fountains(frame: &[u8]) -> bool {
+pub fn is_fountains(frame: &[u8]) -> bool {
     edition_in(frame).is_some() || matches!(wire::parts(frame).next(), Some(Part::Fountain { .. }))
 }
 
@@ -84,7 +92,7 @@ fn edition_in(frame: &[u8]) -> Option<Edition> {
     Some(*Description::open(&vec![head.to_vec().into()].try_into().unwrap()).unwrap())
 }
 
-fn play(truck: &mut Device, frames: &[Vec<u8>], loss: f64) {
+pub fn play(truck: &mut Device, frames: &[Vec<u8>], loss: f64) {
     let mut rng = fastrand::Rng::with_seed(truck.now.uptime.0);
     for frame in frames {
         truck.pass(airtime_us(frame));
@@ -114,7 +122,7 @@ fn a_listener_fills_in_what_other_links_brought_and_needs_only_the_rest() {
     let mut uplink = Uplink::new(40, 1500);
     let mut truck = uplink.newest[3..].iter().fold(uplink.listener(), Device::holding);
     // The three classes fill 23 symbols, and all of them 300.
-    play(&mut truck, &uplink.fountain(120)[..60], 0.0);
+    play(&mut truck, &uplink.fountain(300)[..60], 0.0);
     assert_eq!(uplink.lacked_by(&truck), 0);
 }
 
@@ -218,10 +226,7 @@ fn a_relay_with_no_key_mints_the_edition_that_it_has_solved() {
 #[test]
 fn a_new_root_gets_a_new_edition() {
     let mut uplink = Uplink::new(40, 420);
-    let mut statements = vec![uplink.signer.rotate(&[])];
-    uplink.newest = uplink.newest.iter().map(|old| uplink.signer.repeat(old)).collect();
-    statements.extend(uplink.newest.iter().map(|published| published.release.statement().clone()));
-    uplink.device.node.import(uplink.device.now, Parcel { statements, payloads: Vec::new() });
+    uplink.rotate();
     let mut truck = uplink.listener();
     play(&mut truck, &uplink.fountain(600), 0.0);
     assert_eq!(uplink.lacked_by(&truck), 0);

@@ -39,13 +39,13 @@ impl Encoder {
         })
     }
 
-    /// So many symbols, from the block's leaf `first` on.
-    fn leaves(&self, first: u32, count: u32) -> Vec<Vec<u8>> {
+    /// A subtree's symbols, from the block's leaf `first` on.
+    fn subtree(&self, first: u32) -> Vec<Vec<u8>> {
         match self {
             Self::RaptorQ(encoder) => {
-                encoder.repair_packets(first, count).into_iter().map(|packet| packet.split().1).collect()
+                encoder.repair_packets(first, SUBTREE_LEAVES).into_iter().map(|packet| packet.split().1).collect()
             }
-            Self::Linear(encoder) => (first..first + count).map(|leaf| encoder.leaf(leaf)).collect(),
+            Self::Linear(encoder) => (first..first + SUBTREE_LEAVES).map(|leaf| encoder.leaf(leaf)).collect(),
         }
     }
 }
@@ -81,7 +81,7 @@ impl Subtree {
     }
 
     fn mint_with(encoder: &Encoder, geometry: &Geometry, salt: Salt, index: u32) -> Self {
-        Self::over(salt, index, encoder.leaves((index << SUBTREE_HEIGHT) % geometry.block_leaves(), SUBTREE_LEAVES))
+        Self::over(salt, index, encoder.subtree((index << SUBTREE_HEIGHT) % geometry.block_leaves()))
     }
 
     /// The subtree that has these symbols.
@@ -176,26 +176,6 @@ impl Coder {
     pub fn run(&self) -> (PayloadSpec, MerkleCap) {
         self.finish(self.batches().into_iter().map(|batch| self.index(batch)).collect())
     }
-}
-
-/// The coefficients of each symbol, and what is left of it once `known` is taken out. That is the payload, with zeros in
-/// place of what is lacked. `None` if the payload has several blocks.
-pub(super) fn equations(spec: &PayloadSpec, known: &[u8], symbols: &[(u32, Bytes)]) -> Option<Vec<(Vec<u8>, Vec<u8>)>> {
-    let (geometry, salt) = (Some(spec.geometry()).filter(|it| it.blocks == 1)?, Salt::of(spec));
-    let (known, count) = (Encoder::new(spec.codec, &geometry, salt, known), geometry.block_symbols as usize);
-    // RaptorQ is linear over the same field, so its leaves of the identity matrix are its coefficients.
-    let identity = (spec.codec == CODEC_RAPTORQ).then(|| {
-        let matrix = Vec::from_iter((0..count * count).map(|at| u8::from(at % (count + 1) == 0)));
-        Encoder::new(CODEC_RAPTORQ, &Geometry { symbol_size: count, ..geometry }, salt, &matrix)
-    });
-    let equation = |(leaf, symbol): &(u32, Bytes)| {
-        let coefficients = match &identity {
-            Some(identity) => identity.leaves(*leaf, 1).concat(),
-            None => linear::coefficients(&spec.digest, *leaf, geometry.block_symbols).collect(),
-        };
-        (coefficients, linear::less(symbol, &known.leaves(*leaf, 1).concat()))
-    };
-    Some(symbols.iter().map(equation).collect())
 }
 
 /// Solves one RaptorQ block from its first source symbols, end to end in `known`, and from symbols by leaf.

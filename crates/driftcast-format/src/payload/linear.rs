@@ -35,10 +35,6 @@ pub(crate) fn add_scaled(sum: &mut Symbol, term: &Symbol, factor: u8) {
     }
 }
 
-pub(super) fn less(sum: &[u8], term: &[u8]) -> Vec<u8> {
-    sum.iter().zip(term).map(|(sum, term)| sum ^ term).collect()
-}
-
 /// Makes the leaves of one payload.
 pub(super) struct Encoder {
     digest: Digest,
@@ -75,7 +71,7 @@ impl Encoder {
 
     /// What is left of a leaf's `symbol` once these bytes are taken out of it.
     pub fn leaf_less(&self, leaf: u32, symbol: &[u8]) -> Vec<u8> {
-        less(symbol, &self.leaf(leaf))
+        self.leaf(leaf).iter().zip(symbol).map(|(known, sent)| known ^ sent).collect()
     }
 }
 

@@ -168,17 +168,12 @@ impl Collector {
         let Some(reception) = current.and_then(|edition| self.receptions.get_mut(&edition)) else { return };
         let whole: Vec<_> = payloads.holdings.keys().filter(|id| payloads.is_whole(**id)).collect();
         let stock_mark = rustc_hash::FxBuildHasher.hash_one((catalog.digest, whole, now.0 / AGAIN_US));
-        reception.count_plain(super::partials(catalog, payloads).flat_map(|(_, it)| super::leaves(it)).count());
         let Some(wanted) = reception.is_worth_solving(stock_mark).then(|| reception.heard()).flatten() else { return };
         (reception.arrived, reception.stock_mark, self.is_solving) = (Default::default(), Some(stock_mark), true);
         let stock = if reception.distrusts_stock { Stock::default() } else { super::stock(catalog, payloads) };
-        let begun = super::partials(catalog, payloads)
-            .filter(|_| !reception.distrusts_stock)
-            .filter_map(super::begun)
-            .collect();
         let others = self.receptions.values().rev().filter(|it| it.edition != wanted.edition && !it.symbols.is_empty());
         let (others, solved) = (others.filter_map(Reception::heard).collect(), self.solved.clone());
-        agenda.queue(Task::Fountain(Work::Solve(Solve { wanted, others, stock, begun, solved }).into()));
+        agenda.queue(Task::Fountain(Work::Solve(Solve { wanted, others, stock, solved }).into()));
     }
 
     pub fn end_solve(&mut self, Solved { edition, solution, stocked, .. }: &Solved) {

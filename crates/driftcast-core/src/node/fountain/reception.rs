@@ -18,8 +18,6 @@ pub struct Reception {
     pub shortfall: Option<Shortfall>,
     /// How many symbols have come since the last solve began, counted as a shortfall is.
     pub arrived: Shortfall,
-    /// How many plain symbols the node held when it last looked.
-    plain_symbols: usize,
     /// A hash of what the node held when that solve began.
     pub stock_mark: Option<u64>,
     /// Set once the store's units have spoilt a solve.
@@ -36,7 +34,6 @@ impl Reception {
             symbols,
             shortfall,
             arrived,
-            plain_symbols: 0,
             stock_mark,
             distrusts_stock,
         }
@@ -71,12 +68,6 @@ impl Reception {
             self.table = Some(table.unwrap_or_default().into());
             self.symbols.retain(|leaf, _| self.edition.window(*leaf) != Window::Table);
         }
-    }
-
-    /// Each plain symbol that has come may do as well as one of the fountain's.
-    pub fn count_plain(&mut self, held: usize) {
-        let more = held.saturating_sub(std::mem::replace(&mut self.plain_symbols, held));
-        self.arrived = Shortfall { urgent: self.arrived.urgent + more, all: self.arrived.all + more };
     }
 
     /// Whether a solve could find something that the last did not. What other links have brought may do as well as symbols.

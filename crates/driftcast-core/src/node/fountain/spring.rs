@@ -115,7 +115,7 @@ impl Spring {
         let stale_since = *self.stale_since.get_or_insert(now);
         let due_at = match self.drafted_at.filter(|_| news.len() < MANY_RELEASES) {
             Some(_) if has_revocation => *self.revoked_at.get_or_insert(now) + HEAD_START_US,
-            Some(at) => (stale_since + SETTLING_US).max(at + k!("GAP", LONGEST_GAP_US) as u64),
+            Some(at) => (stale_since + SETTLING_US).max(at + LONGEST_GAP_US),
             None => stale_since + SETTLING_US,
         };
         if now < due_at {

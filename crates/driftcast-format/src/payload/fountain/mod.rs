@@ -3,22 +3,17 @@
 //! Its content is a set of *units*, each a statement, a step or a small checkpoint, which a [`Table`] names by their
 //! hashes. A listener fills in the units that it holds, and needs about as many bytes of symbols as it lacks. When releases
 //! change, the issuer signs a new [`Edition`]. A symbol of any edition is an equation in units, so those of all editions
-//! are [solved](solve) together, and with those of the payloads' own lanes.
+//! are [solved](solve) together.
 
-mod layout;
 mod mint;
-mod plain;
 mod solve;
-mod stripe;
 mod table;
 #[cfg(test)]
 mod tests;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::layout::Rows;
 pub use self::mint::Minted;
-pub use self::plain::Plain;
 pub use self::solve::{Heard, Shortfall, Solution, solve};
 pub use self::table::{Entry, Known, MAX_UNITS, Table, Unit, UnitName};
 use super::{CODEC_LINEAR, Digest, Node, PayloadSpec};

@@ -1,14 +1,12 @@
 //! Solves for the units that a listener lacks, with the symbols of any number of editions.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::layout::{Laid, fullest_stripe};
-use super::plain::{self, Plain};
-use super::stripe::Stripe;
-use super::{Edition, Known, MAX_SYMBOLS, MAX_UNITS, STRIPES, Table, UnitName, Window};
+use super::{Edition, Known, MAX_SYMBOLS, MAX_UNITS, STRIPES, Table, Unit, UnitName, Window};
 use crate::payload::linear;
 
 /// The most unknowns and the most equations of a stripe, which bound its matrix to 2 MB. Any one edition has fewer unknowns.
@@ -35,12 +33,6 @@ pub struct Shortfall {
     pub all: usize,
 }
 
-impl Shortfall {
-    fn or_greater(self, other: Self) -> Self {
-        Self { urgent: self.urgent.max(other.urgent), all: self.all.max(other.all) }
-    }
-}
-
 /// What a solve has found.
 #[derive(Debug, Default)]
 pub struct Solution {
@@ -54,8 +46,8 @@ pub struct Solution {
 
 /// The equations of one edition, with the known units taken out.
 struct Equations {
-    /// Each unit that is lacked, by its place among [`System::lacked`], with its first source symbol in this edition.
-    lacked: Vec<(usize, usize)>,
+    /// Each unit that is lacked, by its place among [`System::lacked`], with its cells in this edition.
+    lacked: Vec<(usize, Range<usize>)>,
     /// Each leaf's coefficients, as far as its window reaches, and its sum.
     rows: Vec<(Vec<u8>, Vec<u8>)>,
 }
@@ -64,37 +56,34 @@ struct System {
     edition: Edition,
     /// Those that only other editions have, then the wanted edition's routine ones, and last its urgent ones. Elimination
     /// goes in this order, so it leaves the last ones solved if the equations decide them at all.
-    lacked: Vec<Laid>,
+    lacked: Vec<Unit>,
     /// Where in `lacked` the routine and the urgent ones start.
     starts: [usize; 2],
-    plain: Vec<plain::Equations>,
     equations: Vec<Equations>,
 }
 
-/// Solves for what is not `known` of `wanted`, or failing that of its urgent entries. The symbols of `plain` and of `others`
-/// count too, as far as there is room, so give the most useful first.
-pub fn solve<'a>(
-    wanted: &Heard,
-    others: &[Heard],
-    plain: impl IntoIterator<Item = Plain<'a>>,
-    known: &Known,
-) -> Solution {
-    let system = System::new(wanted, others, plain, known);
-    let mut bytes: Vec<_> = system.lacked.iter().map(|laid| laid.blank()).collect();
+/// Solves for what is not `known` of `wanted`, or failing that of its urgent entries. The symbols of `others` count too, as
+/// far as there is room, so give the most useful first.
+pub fn solve(wanted: &Heard, others: &[Heard], known: &Known) -> Solution {
+    let system = System::new(wanted, others, known);
+    let cell_bytes = wanted.edition.cell_bytes();
+    let blank = |unit: &Unit| vec![0; (unit.len as usize).next_multiple_of(cell_bytes)];
+    let mut bytes: Vec<_> = system.lacked.iter().map(blank).collect();
     let mut shortfall = Shortfall::default();
     let [routine_start, urgent_start] = system.starts;
     for stripe in 0..STRIPES {
-        shortfall = shortfall.or_greater(system.solve_stripe(stripe, &mut bytes));
+        let Shortfall { urgent, all } = system.solve_stripe(stripe, &mut bytes);
+        shortfall = Shortfall { urgent: shortfall.urgent.max(urgent), all: shortfall.all.max(all) };
         if shortfall.urgent > 0 || (shortfall.all > 0 && urgent_start == system.lacked.len()) {
             return Solution { shortfall, ..Solution::default() };
         }
     }
     let mut solution = Solution { shortfall, ..Solution::default() };
     let start = if shortfall.all == 0 { routine_start } else { urgent_start };
-    for (laid, symbols) in system.lacked.into_iter().zip(bytes).skip(start) {
-        let bytes = laid.gather(&symbols);
-        if UnitName::of(&bytes) == laid.unit.name() {
-            solution.units.insert(laid.unit.name(), bytes.into());
+    for (unit, mut bytes) in system.lacked.into_iter().zip(bytes).skip(start) {
+        bytes.truncate(unit.len as usize);
+        if UnitName::of(&bytes) == unit.name() {
+            solution.units.insert(unit.name(), bytes.into());
         } else {
             solution.is_spoilt = true;
         }
@@ -103,11 +92,10 @@ pub fn solve<'a>(
 }
 
 impl System {
-    fn new<'a>(wanted: &Heard, others: &[Heard], plain: impl IntoIterator<Item = Plain<'a>>, known: &Known) -> Self {
+    fn new(wanted: &Heard, others: &[Heard], known: &Known) -> Self {
         let edition = wanted.edition;
         let lacked_of = |heard: &Heard, window, rank: u8| -> Vec<_> {
-            let laid = heard.table.layout(&edition, window).map(|(laid, _)| (laid, rank));
-            laid.filter(|(laid, _)| !known.contains_key(&laid.unit.name())).collect()
+            heard.table.units(window).filter(|unit| !known.contains_key(&unit.name())).map(|it| (it, rank)).collect()
         };
         let mut ranks = BTreeMap::from_iter(lacked_of(wanted, Window::All, 1));
         ranks.extend(lacked_of(wanted, Window::Urgent, 2));
@@ -116,7 +104,8 @@ impl System {
             let lacked = lacked_of(other, Window::All, 0);
             let is_related = lacked.iter().any(|(unit, _)| ranks.contains_key(unit));
             let joint: BTreeMap<_, _> = lacked.into_iter().chain(ranks.clone()).collect();
-            if is_related && fullest_stripe(joint.keys().copied()) <= MAX_UNKNOWNS {
+            let most_cells = |unit: &Unit| unit.cells(edition.symbol_size).len().div_ceil(STRIPES);
+            if is_related && joint.keys().map(most_cells).sum::<usize>() <= MAX_UNKNOWNS {
                 ranks = joint;
                 used.push(other);
             }
@@ -125,55 +114,64 @@ impl System {
         lacked.sort_by_key(|unit| ranks[unit]);
         let starts = [1, 2].map(|rank| lacked.partition_point(|unit| ranks[unit] < rank));
         let (places, mut room) = (lacked.iter().copied().zip(0..).collect(), MAX_EQUATIONS);
-        let plain =
-            plain.into_iter().filter_map(|it| plain::Equations::of(it, edition.symbol_size, known, &places, &mut room));
-        let plain = plain.collect();
         let equations = used.into_iter().map(|heard| Equations::of(heard, known, &places, &mut room)).collect();
-        Self { edition, lacked, starts, plain, equations }
+        Self { edition, lacked, starts, equations }
     }
 
-    /// Puts what it finds into the lacked units' source `symbols`.
-    fn solve_stripe(&self, number: usize, symbols: &mut [Vec<u8>]) -> Shortfall {
-        let cell_bytes = self.edition.cell_bytes();
-        let seams =
-            self.plain.iter().filter_map(|it| it.seam(cell_bytes)).filter(|at| at / cell_bytes % STRIPES == number);
-        let edges = Vec::from_iter(BTreeSet::from_iter(seams.map(|at| at % cell_bytes).chain([0, cell_bytes])));
-        edges.windows(2).fold(Shortfall::default(), |shortfall, edge| {
-            let mut stripe = Stripe::new(number, edge[0]..edge[1], &self.lacked);
-            // Each of these has few unknowns, so as pivots they leave the other payloads' equations alone.
-            self.plain.iter().for_each(|plain| plain.add_to(&mut stripe));
-            for Equations { lacked, rows } in &self.equations {
-                let terms_of = |&(place, first): &(usize, usize)| {
-                    stripe.unknowns_of(place).map(move |(unknown, cell)| (unknown, first + cell / STRIPES))
-                };
-                let terms = Vec::from_iter(lacked.iter().flat_map(terms_of));
-                for (coefficients, sum) in rows {
-                    stripe.add(&terms, coefficients, &sum[number * cell_bytes..][edge[0]..edge[1]]);
+    /// Puts each cell of the stripe that has a pivot into `bytes`. It is right only if all later cells have one too.
+    fn solve_stripe(&self, stripe: usize, bytes: &mut [Vec<u8>]) -> Shortfall {
+        let in_stripe = move |cells: Range<usize>| {
+            (cells.start + (stripe + STRIPES - cells.start % STRIPES) % STRIPES..cells.end).step_by(STRIPES)
+        };
+        // Each unknown is a unit's place and the number of one of its cells.
+        let (mut unknowns, mut firsts) = (Vec::new(), Vec::new());
+        for (place, unit) in self.lacked.iter().enumerate() {
+            let cells = unit.cells(self.edition.symbol_size);
+            firsts.push(unknowns.len());
+            unknowns.extend(in_stripe(cells.clone()).map(|cell| (place, cell - cells.start)));
+        }
+        let (count, cell_bytes, mut rows) = (unknowns.len(), self.edition.cell_bytes(), Vec::new());
+        for Equations { lacked, rows: own } in &self.equations {
+            for (coefficients, sum) in own {
+                let mut row = vec![0; count];
+                for (place, cells) in lacked {
+                    // A table may list a unit twice, as when two classes make the same change.
+                    let own = row[firsts[*place]..].iter_mut().zip(in_stripe(cells.clone()));
+                    own.for_each(|(factor, cell)| *factor ^= coefficients.get(cell / STRIPES).unwrap_or(&0));
                 }
+                row.extend_from_slice(&sum[stripe * cell_bytes..][..cell_bytes]);
+                rows.push(linear::row(row, count + cell_bytes));
             }
-            let [all, urgent] = stripe.solve(cell_bytes, self.starts, symbols);
-            shortfall.or_greater(Shortfall { urgent, all })
-        })
+        }
+        let _ = linear::eliminate(&mut rows, 0..count);
+        let mut open = self.starts.map(|start| unknowns.iter().filter(|(place, _)| *place >= start).count());
+        for row in rows.iter().map(|row| row.as_bytes()) {
+            let Some(pivot) = row[..count].iter().position(|factor| *factor != 0) else { break };
+            let (place, cell) = unknowns[pivot];
+            bytes[place][cell * cell_bytes..][..cell_bytes].copy_from_slice(&row[count..][..cell_bytes]);
+            open = [0, 1].map(|window| open[window] - usize::from(place >= self.starts[window]));
+        }
+        Shortfall { all: open[0], urgent: open[1] }
     }
 }
 
 impl Equations {
     /// Takes as many symbols as there is `room` for, and lowers it by that.
-    fn of(heard: &Heard, known: &Known, places: &BTreeMap<Laid, usize>, room: &mut usize) -> Self {
+    fn of(heard: &Heard, known: &Known, places: &BTreeMap<Unit, usize>, room: &mut usize) -> Self {
         let Heard { edition, table, symbols } = heard;
         let lacked_in =
-            |window| table.layout(edition, window).filter_map(|(it, first)| Some((it, (*places.get(&it)?, first))));
+            |window| table.layout(edition, window).filter_map(|(it, cells)| Some((*places.get(&it)?, cells)));
         let mut rows = Vec::new();
         for window in [Window::All, Window::Urgent] {
-            let Some((last, (_, first))) = lacked_in(window).last() else { continue };
+            let Some((_, last)) = lacked_in(window).last() else { continue };
             let encoder = table.encoder(edition, window, known);
             let own = symbols.iter().filter(|(leaf, _)| edition.window(*leaf) == window);
             for (leaf, symbol) in own.take(*room - rows.len()) {
-                let coefficients = linear::coefficients(&edition.digest, *leaf, (first + last.symbols()) as u32);
+                let coefficients = linear::coefficients(&edition.digest, *leaf, last.end.div_ceil(STRIPES) as u32);
                 rows.push((coefficients.collect(), encoder.leaf_less(*leaf, symbol)));
             }
         }
         *room -= rows.len();
-        Self { lacked: lacked_in(Window::All).map(|(_, it)| it).collect(), rows }
+        Self { lacked: lacked_in(Window::All).collect(), rows }
     }
 }

@@ -1,11 +1,11 @@
 //! The table of an edition: which units it codes, and where each lies among the source symbols.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::layout::{Laid, Rows, fullest_stripe};
 use super::{Edition, MAX_SYMBOLS, STRIPES, Window};
 use crate::payload::linear::{self, Encoder, Equations};
 use crate::{MAX_CLASSES, encoding, hash};
@@ -28,7 +28,7 @@ impl UnitName {
         Unit { mark: hash::cut(&[b"driftcast unit\0", bytes]), len: bytes.len() as u32 }.name()
     }
 
-    /// The unit whose [rows](Rows) start in `stripe`.
+    /// The unit whose first cell is in `stripe`. Equations of two editions add up only if it is the same in both.
     pub fn at(self, stripe: usize) -> Unit {
         let Self(mut mark, len) = self;
         mark[0] |= (stripe % STRIPES) as u8;
@@ -36,7 +36,7 @@ impl UnitName {
     }
 }
 
-/// A unit as a table lists it: its name, and the stripe in which its rows start.
+/// A unit as a table lists it: its name, and the stripe of its first cell.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Unit {
     mark: [u8; 4],
@@ -51,14 +51,10 @@ impl Unit {
         UnitName(self.mark, self.len)
     }
 
-    /// The stripe in which its rows start.
-    pub fn stripe(self) -> usize {
-        usize::from(self.mark[0] & STRIPE_BITS)
-    }
-
-    /// The stripe after its last cell, if it is laid out with no gaps.
-    pub fn end_stripe(self, symbol_size: u16) -> usize {
-        self.stripe() + (self.len as usize).div_ceil(usize::from(symbol_size) / STRIPES)
+    /// Its cells, counted from the start of its first source symbol.
+    pub fn cells(self, symbol_size: u16) -> Range<usize> {
+        let first = usize::from(self.mark[0] & STRIPE_BITS);
+        first..first + (self.len as usize).div_ceil(usize::from(symbol_size) / STRIPES)
     }
 }
 
@@ -69,8 +65,6 @@ pub struct Entry {
     pub statement: Unit,
     /// End to end, these are the last bytes of its last segment, or of its checkpoint if it has no segment.
     pub ending: Vec<Unit>,
-    /// How the ending is laid out.
-    pub rows: Rows,
 }
 
 impl Entry {
@@ -82,14 +76,6 @@ impl Entry {
     /// The length of the ending.
     pub fn ending_bytes(&self) -> u64 {
         self.ending.iter().map(|unit| u64::from(unit.len)).sum()
-    }
-
-    /// Its [units](Self::units), with their layouts.
-    pub(super) fn laid(&self, symbol_size: u16) -> impl Iterator<Item = Laid> {
-        let ending = self.ending.iter().scan(self.rows, move |rows, unit| {
-            Some(Laid::new(*unit, std::mem::replace(rows, rows.after(unit.len.into())), symbol_size))
-        });
-        std::iter::once(Laid::new(self.statement, Rows::default(), symbol_size)).chain(ending)
     }
 }
 
@@ -106,11 +92,10 @@ impl Table {
     /// `None` unless it is well formed and within the limits.
     pub fn from_bytes(edition: &Edition, bytes: &[u8]) -> Option<Self> {
         let table: Self = encoding::decode(bytes).filter(|_| bytes.len() == usize::from(edition.table_len))?;
+        let cells = || table.units(Window::All).map(|unit| unit.cells(edition.symbol_size).len() as u64);
         let is_valid = (table.urgent_entries.into()..=MAX_CLASSES).contains(&table.entries.len())
-            && table.entries.iter().all(|entry| entry.rows.is_valid() && entry.units().all(|unit| unit.len > 0))
-            && table.units(Window::All).count() <= MAX_UNITS
-            && table.content_bytes(Window::All) <= MAX_SYMBOLS as u64 * u64::from(edition.symbol_size)
-            && table.symbols(edition.symbol_size) <= MAX_SYMBOLS + MAX_UNITS;
+            && (cells().count() <= MAX_UNITS && cells().all(|count| count > 0))
+            && cells().sum::<u64>() <= (MAX_SYMBOLS * STRIPES) as u64;
         is_valid.then_some(table)
     }
 
@@ -130,16 +115,12 @@ impl Table {
 
     /// The units that a window codes, in order.
     pub fn units(&self, window: Window) -> impl Iterator<Item = Unit> {
-        self.entries_in(window).flat_map(Entry::units)
-    }
-
-    fn entries_in(&self, window: Window) -> impl Iterator<Item = &Entry> {
         let count = match window {
             Window::Table => 0,
             Window::Urgent => self.urgent_entries.into(),
             Window::All => self.entries.len(),
         };
-        self.entries.iter().take(count)
+        self.entries.iter().take(count).flat_map(Entry::units)
     }
 
     /// The length of those units together.
@@ -147,22 +128,23 @@ impl Table {
         self.units(window).map(|unit| u64::from(unit.len)).sum()
     }
 
-    /// How many symbols a listener needs that lacks every unit.
-    pub fn symbols(&self, symbol_size: u16) -> usize {
-        fullest_stripe(self.entries.iter().flat_map(|entry| entry.laid(symbol_size)))
-    }
-
-    /// A window's units, each with the number of its first source symbol. No two units share a symbol.
-    pub(super) fn layout(&self, edition: &Edition, window: Window) -> impl Iterator<Item = (Laid, usize)> {
-        let laid = self.entries_in(window).flat_map(|entry| entry.laid(edition.symbol_size));
-        laid.scan(0, |next, laid| Some((laid, std::mem::replace(next, *next + laid.symbols()))))
+    /// Those units, each with its cells among those of all source symbols. No two units share a symbol.
+    pub(super) fn layout(&self, edition: &Edition, window: Window) -> impl Iterator<Item = (Unit, Range<usize>)> {
+        self.units(window).scan(0, |start, unit| {
+            let own = unit.cells(edition.symbol_size);
+            let cells = *start + own.start..*start + own.end;
+            *start = cells.end.next_multiple_of(STRIPES);
+            Some((unit, cells))
+        })
     }
 
     /// Makes a window's leaves. Whatever is not `known` counts as zeros.
     pub(super) fn encoder(&self, edition: &Edition, window: Window, known: &Known) -> Encoder {
         let mut source = if window == Window::Table { self.to_bytes() } else { Vec::new() };
-        for (laid, _) in self.layout(edition, window) {
-            source.extend(known.get(&laid.unit.name()).map_or_else(|| laid.blank(), |bytes| laid.spread(bytes)));
+        for (unit, cells) in self.layout(edition, window) {
+            source.resize(cells.start * edition.cell_bytes(), 0);
+            source.extend(known.get(&unit.name()).into_iter().flatten());
+            source.resize(cells.end.next_multiple_of(STRIPES) * edition.cell_bytes(), 0);
         }
         Encoder::of_symbols(edition.symbol_size.into(), edition.digest, &source)
     }

@@ -4,7 +4,6 @@ use bytes::Bytes;
 
 use super::*;
 use crate::encoding;
-use crate::payload::{CODEC_RAPTORQ, Coder, Subtree};
 
 const SYMBOL_SIZE: u16 = 304;
 
@@ -14,16 +13,11 @@ fn content(count: u64) -> (Vec<Entry>, Known) {
     let mut unit = |lens: Range<usize>| {
         let bytes: Bytes = (0..rng.usize(lens)).map(|_| rng.u8(..)).collect();
         let unit = UnitName::of(&bytes).at(stripe);
-        stripe = unit.end_stripe(SYMBOL_SIZE);
+        stripe = unit.cells(SYMBOL_SIZE).end;
         known.insert(unit.name(), bytes);
         unit
     };
-    (
-        (0..count)
-            .map(|_| Entry { statement: unit(200..230), ending: vec![unit(700..900)], rows: Rows::default() })
-            .collect(),
-        known,
-    )
+    ((0..count).map(|_| Entry { statement: unit(200..230), ending: vec![unit(700..900)] }).collect(), known)
 }
 
 fn mint(entries: &[Entry], urgent_entries: u8, known: &Known) -> Minted {
@@ -52,21 +46,16 @@ fn only(known: &Known, entries: &[Entry]) -> Known {
 
 /// The symbols that the cells of these neighbouring entries fill.
 fn symbols_in(entries: &[Entry]) -> usize {
-    entries
-        .iter()
-        .flat_map(Entry::units)
-        .map(|unit| unit.end_stripe(SYMBOL_SIZE) - unit.stripe())
-        .sum::<usize>()
-        .div_ceil(STRIPES)
+    entries.iter().flat_map(Entry::units).map(|unit| unit.cells(SYMBOL_SIZE).len()).sum::<usize>().div_ceil(STRIPES)
 }
 
 #[test]
 fn a_listener_needs_as_many_symbols_as_its_lacked_units_fill() {
     let (entries, all) = content(30);
     let (minted, held, need) = (mint(&entries, 0, &all), only(&all, &entries[..20]), symbols_in(&entries[20..]));
-    let short = solve(&hear(&minted, Window::All, need - 1), &[], [], &held);
+    let short = solve(&hear(&minted, Window::All, need - 1), &[], &held);
     assert_eq!((short.shortfall, short.units.len()), (Shortfall { urgent: 0, all: 1 }, 0));
-    assert_eq!(solve(&hear(&minted, Window::All, need), &[], [], &held).units, only(&all, &entries[20..]));
+    assert_eq!(solve(&hear(&minted, Window::All, need), &[], &held).units, only(&all, &entries[20..]));
 }
 
 #[test]
@@ -74,15 +63,15 @@ fn the_symbols_of_an_earlier_edition_count_although_it_has_a_unit_that_is_gone()
     let (entries, all) = content(20);
     let (earlier, later) = (mint(&entries[..12], 0, &all), mint(&entries[1..], 0, &all));
     let wanted = hear(&later, Window::All, symbols_in(&entries) - 30);
-    assert!(solve(&wanted, &[], [], &Known::new()).units.is_empty());
-    assert_eq!(solve(&wanted, &[hear(&earlier, Window::All, 30)], [], &Known::new()).units, only(&all, &entries[1..]));
+    assert!(solve(&wanted, &[], &Known::new()).units.is_empty());
+    assert_eq!(solve(&wanted, &[hear(&earlier, Window::All, 30)], &Known::new()).units, only(&all, &entries[1..]));
 }
 
 #[test]
 fn urgent_entries_come_out_before_the_rest() {
     let (entries, all) = content(20);
     let heard = hear(&mint(&entries, 2, &all), Window::Urgent, symbols_in(&entries[..2]));
-    let solution = solve(&heard, &[], [], &Known::new());
+    let solution = solve(&heard, &[], &Known::new());
     assert_eq!(solution.units, only(&all, &entries[..2]));
     assert_eq!(solution.shortfall, Shortfall { urgent: 0, all: symbols_in(&entries[2..]) });
 }
@@ -92,7 +81,7 @@ fn a_step_that_two_classes_share_is_solved_once() {
     let (mut entries, all) = content(3);
     entries[2].ending = entries[0].ending.clone();
     let heard = hear(&mint(&entries, 0, &all), Window::All, symbols_in(&entries[..2]) + 1);
-    assert_eq!(solve(&heard, &[], [], &Known::new()).units, only(&all, &entries));
+    assert_eq!(solve(&heard, &[], &Known::new()).units, only(&all, &entries));
 }
 
 #[test]
@@ -100,7 +89,7 @@ fn a_wrong_known_unit_spoils_the_solve_and_yields_nothing() {
     let (entries, all) = content(5);
     let mut held = only(&all, &entries[..2]);
     held.values_mut().for_each(|bytes| *bytes = vec![7; bytes.len()].into());
-    let solution = solve(&hear(&mint(&entries, 0, &all), Window::All, 40), &[], [], &held);
+    let solution = solve(&hear(&mint(&entries, 0, &all), Window::All, 40), &[], &held);
     assert!(solution.is_spoilt && solution.units.is_empty());
 }
 
@@ -120,8 +109,7 @@ fn a_table_beyond_the_limits_is_refused() {
     let (entries, all) = content(1);
     let (edition, unit) = (mint(&entries, 0, &all).edition, entries[0].statement);
     let is_valid = move |urgent_entries: u8, entries: usize, units: usize, len: u32| {
-        let bytes =
-            encoding::encode(&(urgent_entries, vec![(unit, vec![([0u8; 4], len); units], Rows::default()); entries]));
+        let bytes = encoding::encode(&(urgent_entries, vec![(unit, vec![([0u8; 4], len); units]); entries]));
         let mut edition = edition;
         edition.table_len = bytes.len() as u16;
         Table::from_bytes(&edition, &bytes).is_some()
@@ -129,58 +117,4 @@ fn a_table_beyond_the_limits_is_refused() {
     assert!(is_valid(64, 64, 3, 1000));
     let beyond = [(2, 1, 1, 9), (0, 65, 1, 9), (0, 64, 4, 9), (0, 1, 1, 0), (0, 1, 1, 240_000), (0, 1, 200, u32::MAX)];
     assert!(!beyond.into_iter().any(|(urgent, entries, units, len)| is_valid(urgent, entries, units, len)));
-}
-
-#[test]
-fn rows_that_are_out_of_range_or_overfill_a_stripe_are_refused() {
-    let (entries, all) = content(1);
-    let is_valid = |len, start, bytes| {
-        let mut entry = Entry { rows: Rows { len, start }, ..entries[0].clone() };
-        entry.ending[0].len = bytes;
-        let bytes = Table { urgent_entries: 0, entries: vec![entry] }.to_bytes();
-        Table::from_bytes(&Edition { table_len: bytes.len() as u16, ..mint(&entries, 0, &all).edition }, &bytes)
-            .is_some()
-    };
-    assert!(is_valid(128, 127, 100_000) && is_valid(1400, 0, 200_000));
-    let beyond = [(127, 0, 9), (1401, 0, 9), (0, 1, 9), (200, 200, 9), (128, 0, 200_000)];
-    assert!(!beyond.into_iter().any(|(len, start, bytes)| is_valid(len, start, bytes)));
-}
-
-#[test]
-fn plain_symbols_of_either_codec_and_any_size_count_towards_the_fountain() {
-    for seed in 0..40 {
-        let (mut rng, (mut entries, mut all)) = (fastrand::Rng::with_seed(seed), content(4));
-        let (mut held, mut payloads) = (all.clone(), Vec::new());
-        for entry in &mut entries {
-            let (size, stripe) = (rng.u16(Rows::LENS.start() + 40..=400), rng.usize(..STRIPES));
-            // The listener has the start, which is not in the table, and the first of three units.
-            let parts = [0..3000, 1..3000, 3000..5000, 3000..5000]
-                .map(|lens| Bytes::from_iter((0..rng.usize(lens)).map(|_| rng.u8(..))));
-            entry.rows = Rows { len: size, start: 0 }.after(parts[0].len() as u64);
-            entry.ending = parts[1..].iter().map(|part| UnitName::of(part).at(stripe)).collect();
-            all.extend(parts.clone().map(|part| (UnitName::of(&part), part)));
-            held.insert(UnitName::of(&parts[1]), parts[1].clone());
-            let (spec, _) =
-                Coder::with_codec([CODEC_LINEAR, CODEC_RAPTORQ][rng.usize(..2)], parts.concat().into(), size).run();
-            let subtree = Subtree::mint(&spec, 0, &parts.concat()).unwrap();
-            let leaves = 0..((parts[2].len() + parts[3].len()) / usize::from(size)) as u32;
-            let symbols =
-                Vec::from_iter(leaves.map(|leaf| (leaf, Bytes::copy_from_slice(subtree.symbols(leaf..leaf + 1)))));
-            payloads.push((spec, parts[0].to_vec(), symbols));
-        }
-        let minted = mint(&entries, 0, &all);
-        let with = |count| {
-            let plain = entries.iter().zip(payloads.clone()).map(|(entry, (spec, start, symbols))| Plain {
-                entry,
-                spec,
-                start,
-                symbols,
-            });
-            solve(&hear(&minted, Window::All, count), &[], plain, &held)
-        };
-        // By itself the fountain takes over 78 symbols.
-        assert!(with(0).units.is_empty(), "seed {seed}");
-        let lacked = only(&all, &entries).into_iter().filter(|(name, _)| !held.contains_key(name)).collect();
-        assert_eq!(with(12).units, lacked, "seed {seed}");
-    }
 }

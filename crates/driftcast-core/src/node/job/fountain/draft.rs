@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 
 use super::stock::{cut, statement_unit};
-use crate::payload::fountain::{Edition, Entry, Known, Minted, PATTERN_LEAVES, Rows, STRIPES, Table, UnitName, Window};
+use crate::payload::fountain::{Edition, Entry, Known, Minted, PATTERN_LEAVES, Table, UnitName, Window};
 use crate::payload::{MAX_LINEAR_BYTES, Node};
 use crate::statement::Release;
 use crate::storage::{Key, Storage};
@@ -25,10 +25,6 @@ const URGENT_PATTERNS: f64 = 2.5;
 const URGENT_DEVIATIONS: f64 = 3.0;
 /// A revocation of this age counts half, as many listeners have it. Its weight then falls with the fourth power of its age.
 const HALF_LACKED_MS: f64 = 1_800_000.0;
-
-/// Rows leave gaps and fill the stripes unevenly, which costs up to a tenth. A payload that starts with a smaller unit has none,
-/// since its own lane mostly brings either all of it or nothing.
-const LEAST_BYTES_IN_ROWS: u64 = 1000;
 
 /// A release that an edition should have.
 #[derive(Clone, PartialEq, Eq)]
@@ -57,8 +53,6 @@ struct Choice<'a> {
     units: Vec<Bytes>,
     /// How many of them the edition has.
     count: usize,
-    /// Those of its whole payload.
-    rows: Rows,
 }
 
 impl Choice<'_> {
@@ -67,7 +61,7 @@ impl Choice<'_> {
         let age_ms = (time.unix_ms() - self.listed.urgent_at?.unix_ms()).max(0) as f64;
         Some(
             self.units[..self.count].iter().map(Bytes::len).sum::<usize>() as f64
-                / (1.0 + (age_ms / k!("HL", HALF_LACKED_MS)).powi(4)),
+                / (1.0 + (age_ms / HALF_LACKED_MS).powi(4)),
         )
     }
 }
@@ -75,16 +69,12 @@ impl Choice<'_> {
 impl Draft {
     /// `None` if too little fits.
     pub(super) fn run(&self, storage: &dyn Storage) -> Option<Minted> {
-        let mut choices: Vec<_> = self.listed.iter().filter_map(|listed| self.choice(listed, storage)).collect();
+        let choice = |listed| Some(Choice { listed, units: self.units(listed, storage)?, count: 0 });
+        let mut choices: Vec<_> = self.listed.iter().filter_map(choice).collect();
         self.fill(&mut choices);
         choices.retain(|choice| choice.count > 0);
         let lacked_bytes = choices.iter().filter_map(|choice| choice.lacked_urgent_bytes(self.time)).sum();
-        let (mut table, mut known) = self.lay_out(&mut choices);
-        if table.symbols(self.symbol_size) as u64 * u64::from(self.symbol_size) > self.room_bytes + self.room_bytes / 8
-        {
-            choices.iter_mut().for_each(|choice| choice.rows = Rows::default());
-            (table, known) = self.lay_out(&mut choices);
-        }
+        let (table, known) = self.lay_out(choices);
         let bytes = table.to_bytes();
         let [table_leaves, urgent_leaves] = self.leaves(&table, bytes.len(), lacked_bytes);
         let edition = Edition {
@@ -104,30 +94,24 @@ impl Draft {
         let routine_bytes = table.content_bytes(Window::All) - table.content_bytes(Window::Urgent);
         let spare = (f64::from(PATTERN_LEAVES) * (1.0 - routine_bytes as f64 / self.room_bytes as f64)) as usize;
         let wanted = table_bytes.div_ceil(self.symbol_size.into()) + SPARE_TABLE_LEAVES;
-        let table_leaves = wanted.min(spare / 2).clamp(LEAST_TABLE_LEAVES, k!("TL", 5) as usize);
+        let table_leaves = wanted.min(spare / 2).clamp(LEAST_TABLE_LEAVES, MOST_TABLE_LEAVES);
         let symbols = lacked_bytes / f64::from(self.symbol_size);
-        let urgent_leaves = ((symbols + URGENT_DEVIATIONS * symbols.sqrt()) / k!("UP", 2.5)).ceil() as usize;
+        let urgent_leaves = ((symbols + URGENT_DEVIATIONS * symbols.sqrt()) / URGENT_PATTERNS).ceil() as usize;
         [table_leaves, urgent_leaves.min(spare.saturating_sub(table_leaves))].map(|count| count as u8)
     }
 
-    /// It has as many units as could be chosen. `None` if the payload is damaged, or its last unit is too large.
-    fn choice<'a>(&self, listed: &'a Listed, storage: &dyn Storage) -> Option<Choice<'a>> {
-        let (release, choice) = (&listed.release, |units, rows| Choice { listed, units, count: 0, rows });
+    /// As many as could be chosen. `None` if the payload is damaged, or its last unit is too large.
+    fn units(&self, Listed { release, .. }: &Listed, storage: &dyn Storage) -> Option<Vec<Bytes>> {
         let (mut units, mut room_bytes) = (vec![statement_unit(release)], self.most_ending_bytes);
-        let Some(spec) = release.payloads().next().filter(|_| release.len > 0) else {
-            return Some(choice(units, Rows::default()));
-        };
+        let Some(spec) = release.payloads().next().filter(|_| release.len > 0) else { return Some(units) };
         let payload = storage.open(&Key::Payload(spec.id)).ok().filter(|it| it.len() <= MAX_LINEAR_BYTES)?;
         payload.sha256().ok().filter(|sha256| spec.matches(sha256))?;
-        let all = cut(release, spec, payload)?;
-        let has_rows =
-            all.first()?.len() >= k!("ROWS", LEAST_BYTES_IN_ROWS) as u64 && Rows::LENS.contains(&spec.symbol_size);
-        for unit in all.iter().rev() {
+        for unit in cut(release, spec, payload)?.iter().rev() {
             let Some(left_bytes) = room_bytes.checked_sub(unit.len()) else { break };
             units.push(Bytes::copy_from_slice(&unit.to_bytes().ok()?));
             room_bytes = left_bytes;
         }
-        (units.len() > 1).then(|| choice(units, Rows { len: if has_rows { spec.symbol_size } else { 0 }, start: 0 }))
+        (units.len() > 1).then_some(units)
     }
 
     /// Takes each class's latest change, cheapest first, and then a step further back in each round.
@@ -153,37 +137,30 @@ impl Draft {
 
     /// A unit keeps its stripe from one edition to the next. New ones follow the newest end to end, so that whoever lacks all
     /// since some time lacks as much in each stripe.
-    fn lay_out(&self, choices: &mut [Choice<'_>]) -> (Table, Known) {
+    fn lay_out(&self, mut choices: Vec<Choice<'_>>) -> (Table, Known) {
         let mut placed: BTreeMap<_, _> = self.previous.units(Window::All).map(|unit| (unit.name(), unit)).collect();
         let (mut known, mut stripe) = (Known::new(), self.next_stripe());
-        let cells = |bytes: u64| bytes.div_ceil(u64::from(self.symbol_size) / STRIPES as u64) as usize;
-        let mut place = |names: &[UnitName], bytes: u64| {
-            let kept = names.iter().find_map(|name| placed.get(name)).map(|unit| unit.stripe());
-            let first = kept.unwrap_or(stripe);
-            stripe += if kept.is_none() { cells(bytes) } else { 0 };
-            placed.extend(names.iter().map(|name| (*name, name.at(first))));
-            Vec::from_iter(names.iter().map(|name| name.at(first)))
+        let mut place = |bytes: &Bytes| {
+            let name = UnitName::of(bytes);
+            known.insert(name, bytes.clone());
+            *placed.entry(name).or_insert_with(|| {
+                let unit = name.at(stripe);
+                stripe = unit.cells(self.symbol_size).end;
+                unit
+            })
         };
         choices.sort_by_key(|choice| choice.listed.release.version);
         let (mut urgent, mut routine) = (Vec::new(), Vec::new());
-        for Choice { listed, units, count, rows } in choices {
-            let units = Vec::from_iter(units[..*count].iter().rev().map(|bytes| (UnitName::of(bytes), bytes.clone())));
-            // All units in rows start in one stripe, and the next ones after a row's end.
-            let (in_rows, packed) = units.split_at(if rows.len > 0 { *count - 1 } else { 0 });
-            let mut ending = place(&Vec::from_iter(in_rows.iter().map(|it| it.0)), rows.len.into());
-            ending.extend(packed.iter().flat_map(|(name, bytes)| place(&[*name], bytes.len() as u64)));
-            let statement = ending.pop().expect("every choice has its statement");
-            let mut entry = Entry { statement, ending, rows: *rows };
-            let payload_bytes = listed.release.payloads().next().map_or(0, |spec| spec.len);
-            entry.rows = rows.after(payload_bytes - entry.ending_bytes());
-            if listed.urgent_at.is_some() { &mut urgent } else { &mut routine }.push(entry);
-            known.extend(units);
+        for Choice { listed, units, count } in choices {
+            let ending = units[1..count].iter().rev().map(&mut place).collect();
+            if listed.urgent_at.is_some() { &mut urgent } else { &mut routine }
+                .push(Entry { ending, statement: place(&units[0]) });
         }
         (Table { urgent_entries: urgent.len() as u8, entries: [urgent, routine].concat() }, known)
     }
 
     /// Where the previous edition's last entry ends.
     fn next_stripe(&self) -> usize {
-        self.previous.entries.last().map_or(0, |entry| entry.statement.end_stripe(self.symbol_size))
+        self.previous.entries.last().map_or(0, |entry| entry.statement.cells(self.symbol_size).end)
     }
 }

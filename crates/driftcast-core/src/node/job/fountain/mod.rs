@@ -15,7 +15,7 @@ use super::JobKind;
 use crate::node::prefix::Pieces;
 use crate::parcel::Candidate;
 use crate::payload::PayloadSpec;
-use crate::payload::fountain::{self, Edition, Heard, Known, Minted, Plain, Solution, Table, UnitName, Window};
+use crate::payload::fountain::{self, Edition, Heard, Known, Minted, Solution, Table, UnitName, Window};
 use crate::statement::Statement;
 use crate::storage::Storage;
 use crate::{Blob, ReadAt};
@@ -40,18 +40,8 @@ pub struct Solve {
     pub wanted: Heard,
     pub others: Vec<Heard>,
     pub stock: Stock,
-    pub begun: Vec<Begun>,
     /// What earlier solves have found.
     pub solved: Known,
-}
-
-/// A release's newest payload, of which some plain symbols have come.
-pub struct Begun {
-    pub statement: UnitName,
-    pub spec: PayloadSpec,
-    /// As many of its first bytes as the node has.
-    pub start: Pieces,
-    pub symbols: Vec<(u32, Bytes)>,
 }
 
 pub struct Solved {
@@ -92,17 +82,11 @@ impl Work {
 
 impl Solve {
     fn run(self, storage: &dyn Storage) -> Solved {
-        let Self { wanted, others, stock, begun, solved } = self;
+        let Self { wanted, others, stock, solved } = self;
         let mut known = stock.find(others.iter().chain([&wanted]).flat_map(|it| it.table.units(Window::All)), storage);
         let stocked = solved.iter().filter(|(name, bytes)| known.get(name) == Some(bytes)).map(|it| *it.0).collect();
         known.extend(solved);
-        let plain = begun.into_iter().filter_map(|Begun { statement, spec, start: pieces, symbols }| {
-            let entry = wanted.table.entries.iter().find(|it| it.statement.name() == statement && it.rows.len > 0)?;
-            let mut start = Vec::new();
-            pieces.read(0..spec.len.checked_sub(entry.ending_bytes())?, storage, &mut start)?;
-            Some(Plain { entry, spec, start, symbols })
-        });
-        let solution = fountain::solve(&wanted, &others, plain, &known);
+        let solution = fountain::solve(&wanted, &others, &known);
         known.extend(solution.units.clone());
         let entries = wanted.table.entries.iter().filter_map(|entry| {
             let units = entry.units().map(|unit| known.get(&unit.name()).cloned()).collect::<Option<Vec<_>>>()?;

@@ -32,6 +32,8 @@ const FEW_CHANGES: u64 = 8;
 const LEAST_CHANGE_BYTES: u64 = 400;
 /// A shortcut past cheap releases is sent while its revocation has this weight.
 const SHORTCUT_WEIGHT: f64 = 0.1;
+/// It slows those releases several times over, so they must have added this part of what most listeners lack of it.
+const LEAST_SEQUEL_PART: f64 = 0.75;
 /// Few listeners cannot use a shortcut, so the release that has passed it keeps this part of the revocation's weight.
 const PASSED_PART: f64 = 1e-3;
 /// If that release is dear, the shortcut keeps only this share once it has sent this many times its bytes.
@@ -184,11 +186,8 @@ impl<'a> Plan<'a> {
         // That costs them more than one capsule of all the steps does.
         let offer = Offer::of(self.view, later, self.config).filter(|_| !self.terms.listeners.are_earlier);
         let fits_capsule = offer.is_some_and(|offer| offer.reach_bytes() >= longer.len);
-        (is_same
-            && bytes as f64 > k!("APP", 1) * typical_bytes(shortcut) as f64
-            && !fits_capsule
-            && self.view.is_whole(own.id))
-        .then_some(Sequel::Appended(bytes))
+        let gains = bytes as f64 > LEAST_SEQUEL_PART * typical_bytes(shortcut) as f64;
+        (is_same && gains && !fits_capsule && self.view.is_whole(own.id)).then_some(Sequel::Appended(bytes))
     }
 
     /// The old roots are one item and the young ones another. Each goes out oldest first, since a device can take them

@@ -96,14 +96,10 @@ impl OnAir {
     /// The bare airtime of so much content. Like a payload's, it leaves proofs and anchors to a floor's margin. It does count
     /// the urgent leaves that a listener hears after it has the urgent entries.
     pub fn airtime_s(&self, bytes: u64, config: &LinkConfig) -> f64 {
-        let frames = bytes as f64 / self.frame_bytes() as f64 / self.useful_part();
-        TABLE_MARGIN * frames * config.airtime_us(self.frame_bytes()) as f64 / 1e6
-    }
-
-    /// The part of its content's symbols that a listener can use once it has the urgent entries.
-    pub fn useful_part(&self) -> f64 {
         let leaves = PATTERN_LEAVES - u32::from(self.description.table_leaves);
-        f64::from((leaves - u32::from(self.description.urgent_leaves)).max(1)) / f64::from(leaves.max(1))
+        let useful = (leaves - u32::from(self.description.urgent_leaves)).max(1);
+        let frames = bytes as f64 / self.frame_bytes() as f64 * f64::from(leaves) / f64::from(useful);
+        TABLE_MARGIN * frames * config.airtime_us(self.frame_bytes()) as f64 / 1e6
     }
 
     fn frame_bytes(&self) -> usize {

@@ -19,9 +19,9 @@ const LEAST_CAPSULE_PART: f64 = 0.7;
 /// It has no more than this part if some listeners may be beyond its reach, which must then be this many typical needs.
 const SHORT_CAPSULE_PART: f64 = 0.8;
 const CAPSULE_NEEDS: u64 = 8;
-/// Once a capsule has sent the first of these many typical needs, whoever was listening has it, unless their program cannot
-/// read one. So until the second, the plain lane has half of their share.
-const ENCORE_NEEDS: [u64; 2] = [2, 6];
+/// After the first of these counts of shards, whoever was listening has the capsule, unless their program cannot read one.
+/// So until the second, the plain lane has half of their share.
+const ENCORE_SHARDS: [u64; 2] = [6, 14];
 
 /// What to send, and its shares.
 pub fn schedule(view: View<'_>, config: &LinkConfig, terms: Terms<'_>) -> Vec<Item> {
@@ -48,27 +48,6 @@ pub fn schedule(view: View<'_>, config: &LinkConfig, terms: Terms<'_>) -> Vec<It
             item.need_bytes = item.need_bytes.max(need.group.bytes.min(TIGHT_BYTES));
         }
     }
-    if k!("SHOW", 0) > 0.0 {
-        eprintln!(
-            "S {} {}",
-            view.catalog.signed_time().unix_ms() / 1000 % 1000000,
-            items
-                .iter()
-                .map(|it| format!(
-                    "{}{}:{:.1} ",
-                    if it.capsule.is_some() {
-                        "C"
-                    } else if it.payload.is_some() {
-                        ""
-                    } else {
-                        "F"
-                    },
-                    it.need_bytes,
-                    it.share * 100.0
-                ))
-                .collect::<String>()
-        );
-    } // HACK
     let heartbeats = Item::chain(view.catalog.heartbeats().cloned().collect(), Traffic::Ordinary);
     items.extend(heartbeats.map(|item| Item { share: HEARTBEATS_SHARE, ..item }));
     items
@@ -94,11 +73,11 @@ fn capsule(
     // Newcomers would take several times as long, and the others gain under a second.
     let has_newcomers = release.opens_with_checkpoint && !terms.listeners.are_enrolled;
     let slows_newcomers = has_newcomers && offer.reach_bytes() < plain.payload?.len;
-    if !reaches || slows_newcomers || share < FAST_SHARE.max(k!("LCP", LEAST_CAPSULE_PART) * plain.share) {
+    if !reaches || slows_newcomers || share < FAST_SHARE.max(LEAST_CAPSULE_PART * plain.share) {
         return None;
     }
     let sent_bytes = terms.sent.iter().find(|(item, _)| item.capsule.as_ref() == Some(&offer)).map_or(0, |it| it.1);
-    let [start, end] = ENCORE_NEEDS.map(|needs| needs * (need.group.bytes + offer.frame_bytes() as u64));
+    let [start, end] = ENCORE_SHARDS.map(|count| count * (offer.frame_bytes() + config.frame_overhead) as u64);
     let share = if (start..end).contains(&sent_bytes) { plain.share / 2.0 } else { share };
     let until_bytes = [start, end].into_iter().filter(|bytes| sent_bytes < *bytes).chain(plain.until_bytes).min();
     Some(Item { capsule: Some(offer), share, is_fast: true, until_bytes, ..Item::of(&plain.statement, plain.traffic) })

@@ -23,10 +23,14 @@ const RECENT_S: f64 = 0.5 * HOUR_S;
 const MOST_AIRTIME_S: f64 = 0.96 * shares::ROOM_S;
 /// This part of a small change's floor is enough for a listener who stays tuned in.
 const STEADY_PART: f64 = 0.35;
-/// A lane whose symbols add up with the fountain's does this part as well, since it repeats its statement and anchors.
-const LANE_YIELD: f64 = 0.65;
+/// A fountain that needs over this share takes the ten minutes from earlier programs. It is not sent while every lane has
+/// this part of its floor, with which only a few listeners miss them, and only at the highest loss.
+const DEAR_SHARE: f64 = 0.5;
+const BEARABLE_PART: f64 = 0.65;
 /// The fountain has the revocations too, so it and the lanes may take more than other floors do.
 const MOST_TOGETHER: f64 = 0.98;
+/// They take less beside a new root or a revocation that it lacks.
+const MOST_BESIDE_URGENT: f64 = 0.85;
 /// A revocation has the beam until the fountain has it too, or until a later heartbeat than its own shows it to be this old.
 const HEAD_START_S: f64 = 30.0;
 
@@ -41,7 +45,9 @@ pub fn floors(
     let is_allowed = !terms.holds_back && !terms.listeners.are_earlier;
     let plain = shares::floors(needs, items.len());
     let Some(takeover) = is_allowed.then(|| Takeover::of(view, config, items, needs)).flatten() else { return plain };
-    let is_kept = takeover.served.iter().all(|it| plain[it.need.item] >= 0.99 * it.need.floor());
+    let is_dear = takeover.need(Lack::News, takeover.airtime_s(LATEST)).floor() > DEAR_SHARE;
+    let least_part = if is_dear { BEARABLE_PART } else { 0.99 };
+    let is_kept = takeover.served.iter().all(|it| plain[it.need.item] >= least_part * it.need.floor());
     if is_kept && !takeover.is_rush() {
         return plain;
     }
@@ -138,7 +144,7 @@ impl<'a> Takeover<'a> {
             shares::floors(&Vec::from_iter(self.unserved.iter().filter(is_counted).chain(own).copied()), self.place + 1)
         };
         let rounds = Need { opening_s: self.on_air.round_s(self.config), ..self.need(Lack::News, 0.0) };
-        if self.left_out_s() < k!("HS", HEAD_START_S) {
+        if self.left_out_s() < HEAD_START_S {
             return with(&[rounds], &|_| true);
         }
         // Beside a new root, or a revocation that is too large for it, the fountain is only ordinary news.
@@ -151,56 +157,32 @@ impl<'a> Takeover<'a> {
         let news_fit = shares::all_fit(self.unserved.iter().filter(is_news).chain([&news]), self.place + 1);
         let is_promised = |it: &&Need| all_fit || it.is_promised || it.is_small_change() || (news_fit && is_news(it));
         let changes = if all_fit { CONTENT } else { LATEST };
-        let mut promised = with(&[rounds, news, self.need(Lack::Changes, self.airtime_s(changes))], &is_promised);
+        let mut floors = with(&[rounds, news, self.need(Lack::Changes, self.airtime_s(changes))], &is_promised);
 
-        let wishes = self.wishes(goes_first);
-        loop {
-            let mut floors = promised.clone();
-            wishes.iter().for_each(|wish| raise(&mut floors, wish, k!("MOST", MOST_TOGETHER)));
-            // The more the lanes have, the less the fountain needs, which leaves them more again.
-            let enough = [NEWS, changes]
-                .map(|lacked| self.floor_beside(&floors, lacked))
-                .into_iter()
-                .fold(rounds.floor(), f64::max);
-            if enough >= 0.99 * promised[self.place] {
-                // What is not promised leaves a revocation what it would have had without the lanes.
-                raise(&mut floors, &all.iter().copied().enumerate().collect(), all.iter().sum());
-                raise(&mut floors, &self.lanes(1.0, |_| true), MOST_FLOORS);
-                return floors;
-            }
-            promised[self.place] = enough;
-        }
+        let limit = if goes_first { MOST_TOGETHER } else { MOST_BESIDE_URGENT };
+        self.wishes(goes_first).iter().for_each(|wish| raise(&mut floors, wish, limit));
+        // What is not promised leaves a revocation what it would have had without the lanes.
+        raise(&mut floors, &all.iter().copied().enumerate().collect(), all.iter().sum());
+        raise(&mut floors, &self.lanes(1.0, |_| true), limit);
+        floors
     }
 
     /// What the promised floors leave goes to these, in order.
     fn wishes(&self, has_haste: bool) -> [Wish; 6] {
-        let hastes = HASTES.map(|(age_s, haste)| {
-            (if haste > 5.0 { k!("H1", 8) } else { k!("H2", 2.5) }) * self.airtime_s(Lacked { age_s, ..LATEST })
-        });
+        let hastes = HASTES.map(|(age_s, haste)| haste * self.airtime_s(Lacked { age_s, ..LATEST }));
         let floor = self.need(Lack::News, hastes.into_iter().fold(0.0, f64::max)).floor();
         let haste = |is_due: bool| Wish::from_iter((is_due && has_haste).then_some((self.place, floor)));
         let revocations = self.unserved.iter().filter(|it| it.lacks(Lack::Revocation));
         let revocations = revocations.map(|it| (it.item, it.group.weight * it.quick_share()));
         let lanes = |part, age_s| self.lanes(part, |it| it.need.group.is_typical && it.age_s < age_s);
         [
-            lanes(k!("STEADY", STEADY_PART), PROMISE_S),
+            lanes(STEADY_PART, PROMISE_S),
             haste(self.is_rush()),
             revocations.collect(),
             lanes(1.0, NEWS_S),
             lanes(1.0, f64::INFINITY),
             haste(true),
         ]
-    }
-
-    /// The floor that brings what is `lacked`, with the help of lanes that have these `floors`.
-    fn floor_beside(&self, floors: &[f64], lacked: Lacked) -> f64 {
-        let alone = Need { airtime_s: self.airtime_s(lacked), ..self.need(Lack::News, 0.0) }.floor();
-        let (all_bytes, useful_part) = (self.bytes(lacked).max(1), self.on_air.useful_part());
-        let in_rows = self.releases.iter().filter(|it| it.entry.is_some_and(|entry| entry.rows.len > 0));
-        let help = |it: &Carried<'_>| {
-            Some((floors[it.item?] / useful_part).min(alone * it.bytes(lacked) as f64 / all_bytes as f64))
-        };
-        alone - k!("YIELD", LANE_YIELD) * in_rows.filter_map(help).sum::<f64>()
     }
 
     /// By item, one `part` of the floor of some served needs.
@@ -225,7 +207,7 @@ impl<'a> Takeover<'a> {
     /// The age of the newest revocation or new root that the edition lacks.
     fn left_out_s(&self) -> f64 {
         let left_out = self.releases.iter().filter(|it| it.entry.is_none());
-        let roots_s = self.urgency.roots().map(|(_, age_s)| age_s).filter(|age_s| *age_s < k!("ROOT", RECENT_S));
+        let roots_s = self.urgency.roots().map(|(_, age_s)| age_s).filter(|age_s| *age_s < RECENT_S);
         left_out.map(|it| self.urgency.urgent_age_s(it.release)).chain(roots_s).fold(f64::INFINITY, f64::min)
     }
 

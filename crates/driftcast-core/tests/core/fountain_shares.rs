@@ -1,0 +1,79 @@
+//! What a fountain and a capsule leave to roots, and to the plain lanes that earlier programs read.
+
+use driftcast_core::wire::{self, Part};
+use driftcast_format::relay::Relay;
+
+use crate::fountains::{Uplink, is_fountains, play};
+use crate::rig::*;
+
+/// Plays what a program hears that knows neither fountains nor capsules.
+fn play_plain(truck: &mut Device, frames: &[Vec<u8>], loss: f64) {
+    let is_plain =
+        |frame: &&Vec<u8>| !is_fountains(frame) && !matches!(wire::parts(frame).next(), Some(Part::Shard(_)));
+    play(truck, &Vec::from_iter(frames.iter().filter(is_plain).cloned()), loss);
+}
+
+fn current_truck(uplink: &Uplink) -> Device {
+    uplink.newest.iter().fold(uplink.listener(), Device::holding)
+}
+
+/// So many seconds of the beam, after which a heartbeat shows it that they have passed.
+fn wait(uplink: &mut Uplink, seconds: u64) -> Vec<Vec<u8>> {
+    let frames = uplink.send(seconds);
+    let heartbeat = uplink.signer.heartbeat(uplink.signer.time.unix_ms() + 1000 * seconds as i64);
+    uplink.device.hear_statement(&heartbeat);
+    frames
+}
+
+#[test]
+fn plain_lanes_bring_a_batch_of_changes_in_ten_minutes_beside_a_fountain() {
+    for (classes, bytes) in [(16, 1500), (20, 700), (30, 400), (48, 400)] {
+        let mut uplink = Uplink::new(classes, 20_000);
+        let mut truck = current_truck(&uplink);
+        (0..classes).for_each(|class| uplink.add_to(class, bytes, class == 0));
+        let frames = uplink.send(600);
+        assert!(classes < 40 || frames.iter().filter(|frame| is_fountains(frame)).count() > 100, "{classes} classes");
+        play_plain(&mut truck, &frames, 0.05);
+        assert_eq!(uplink.lacked_by(&truck), 0, "{classes} classes");
+    }
+}
+
+#[test]
+fn in_a_rush_of_changes_plain_lanes_bring_each_in_ten_minutes_to_a_listener_that_stays() {
+    let mut uplink = Uplink::new(40, 20_000);
+    let mut truck = current_truck(&uplink);
+    for class in 0..30 {
+        uplink.add_to(class, 750, false);
+        let frames = wait(&mut uplink, 60);
+        play_plain(&mut truck, &frames, 0.0);
+        assert!(class < 9 || truck.has(&uplink.newest[class - 9]), "class {}", class - 9);
+        assert!(class < 20 || frames.iter().filter(|frame| is_fountains(frame)).count() > frames.len() * 2 / 3);
+    }
+}
+
+#[test]
+fn a_listener_that_cannot_read_a_capsule_has_a_new_revocation_in_a_quarter_of_a_minute() {
+    let mut uplink = Uplink::new(1, 300_000);
+    let mut truck = current_truck(&uplink);
+    for _ in 0..3 {
+        uplink.add_to(0, 400, true);
+        play_plain(&mut truck, &uplink.send(15), 0.0);
+        assert_eq!(uplink.lacked_by(&truck), 0);
+        wait(&mut uplink, 100);
+    }
+}
+
+#[test]
+fn a_new_root_comes_in_every_stay_of_a_quarter_of_a_minute_beside_a_fountain() {
+    let mut uplink = Uplink::new(40, 20_000);
+    let trucks = [(); 20].map(|()| uplink.listener());
+    (0..40).for_each(|class| uplink.add_to(class, 750, false));
+    uplink.rotate();
+    wait(&mut uplink, 60);
+    assert!(!uplink.fountain(60).is_empty());
+    for (stay, mut truck) in trucks.into_iter().enumerate() {
+        play(&mut truck, &uplink.send(15), 0.0);
+        assert_eq!(truck.node.knowledge().trust.epoch(), 2, "stay {stay}");
+        wait(&mut uplink, 60);
+    }
+}
