@@ -138,3 +138,26 @@ fn one_machine_of_a_bucket_proposes_and_another_submits_even_without_the_bucket(
         assert_eq!((runner.standing("list"), runner.exported("list")), (Standing::Current, Some((release, v2))));
     }
 }
+
+#[test]
+fn no_machine_signs_a_conflicts_winner_again_and_the_proposal_that_settles_it_names_the_other_side() {
+    let (rig, [deny, routine, both]) = (Rig::new(1), versions());
+    let people = People::in_charge(&rig);
+    let (revocation, rival) = (people.prepare(&rig, &deny, true), people.prepare(&rig, &routine, false));
+    let [runner, office] = rig.share(&FakeDisk::new(2));
+    office.issuer.without_store().submit(revocation.approved().unwrap()).unwrap();
+    let (loser, mut truck) = (submit(&runner, &rival), Station::device(&runner.trust()));
+    truck.import(runner.issuer.export().unwrap());
+    office.issuer.finish().unwrap();
+    assert!(!runner.issuer.classes().unwrap()[0].conflict.as_ref().unwrap().is_in_force);
+    assert_eq!(runner.vouched("list"), None);
+
+    let settling = people.prepare(&runner, &both, true);
+    assert_eq!(
+        (settling.present().unwrap().bundle.clone(), settling.also_replaces()),
+        (Some(deny), vec![loser.version])
+    );
+    submit(&runner, &settling);
+    truck.import(runner.issuer.export().unwrap());
+    assert_eq!((truck.active("list"), &runner.issuer.classes().unwrap()[0].conflict), (Some(both), &None));
+}

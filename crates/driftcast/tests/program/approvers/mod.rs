@@ -1,5 +1,7 @@
 //! Approvers at their own machines, and the files that they mail to each other.
 
+mod rehearsal;
+
 use std::fs;
 use std::process::Command;
 
