@@ -57,7 +57,7 @@ pub enum IssuerError {
     UnlistedClass(ClassName),
     #[error("{0} would have a panel, and also a key that signs it alone; drop one of them with --remove")]
     BesidePanel(ClassName),
-    #[error("{class} was not published: {cause}. Propose it again")]
+    #[error("{class} was not published: {cause}")]
     StaleRelease { class: ClassName, cause: &'static str },
     #[error("the root lists no key {0}")]
     UnlistedKey(String),

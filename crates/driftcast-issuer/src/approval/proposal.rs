@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::armour::{self, decode, encode};
 use super::{ApprovalError, Result};
 use crate::build;
-use crate::replica::attestation::LineKind;
+use crate::replica::attestation::{LineKind, Note};
 
 /// The limit on a proposal's file. It has room for two versions of the largest bundle, if neither can be compressed.
 pub const MAX_PROPOSAL_FILE_BYTES: u64 = 400_000_000;
@@ -113,6 +113,7 @@ impl ReleaseProposal {
         let trust = Trust::from_roots(terms.roots.clone())?;
         let release = Unapproved::new(&terms.body, &trust, terms.mtu)?;
         require(release.repeats.is_none() && release.lineage.restates.is_none(), "it passes for an earlier decision")?;
+        require(terms.note.parse::<Note>().is_ok(), "its note is too long for the log")?;
         let carried = Carried(payloads.iter().map(|it| (sha256(&it.bytes), it.bytes.clone())).collect());
         let bundle = build::bundle_of(&release, &carried);
         let bundle = bundle.ok_or(ApprovalError::False("its payloads do not give the bundle that would be signed"))?;

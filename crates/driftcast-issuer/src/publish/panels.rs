@@ -115,18 +115,16 @@ fn check(machine: &Machine, ledger: &Ledger, proposal: &ReleaseProposal, release
         return stale("it is for another fleet, or its root has yet to be put in force by `driftcast issuer accept`");
     }
     if !ledger.trust.upholds(release) {
-        return stale("a new root has changed its panel or raised the proof of work");
+        return stale("a new root has changed its panel or raised the proof of work. Propose it again");
     }
     let is_replaced = |history: &History| {
         history.is_replaced_by(&mark) && history.marks.keys().all(|earlier| mark.may_follow(earlier))
     };
     if !is_replaced(ledger.state.history(class)) && !is_replaced(&void::history_without(ledger, class)) {
-        return stale("the class has been decided again since it was proposed, and this would undo that");
+        return stale("it would undo a decision that was made since it was proposed. Propose it again");
     }
     if restores.may_lack_release(class) && !proposal.terms.restores.is_superset(&restores.found) {
-        return stale(
-            "this issuer was restored or rebuilt since it was proposed, and may have forgotten a later decision",
-        );
+        return stale("this issuer has been restored, and may have forgotten a later decision. Propose it again");
     }
     let signer = super::admit(machine, ledger, class)?;
     let content = if release.retires { Content::Nothing } else { Content::Bundle(proposal.bundle().clone()) };
