@@ -90,7 +90,10 @@ pub fn propose(rig: &Rig, content: Content, urgent: bool) -> ReleaseProposal {
 }
 
 pub fn submit(rig: &Rig, proposal: &ReleaseProposal) -> Release {
-    rig.issuer.submit(proposal.approved().unwrap()).unwrap().release
+    let release = rig.issuer.submit(proposal.approved().unwrap()).unwrap().release;
+    let faults = rig.issuer.log().unwrap().audit.faults;
+    assert!(faults.is_empty(), "{faults:?}");
+    release
 }
 
 pub fn mailed(proposal: &ReleaseProposal) -> ReleaseProposal {

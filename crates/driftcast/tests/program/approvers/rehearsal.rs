@@ -82,8 +82,8 @@ fn a_revocation_with_two_approvers_shows_on_the_coverage_page_and_passes_an_audi
         (revocation.replace("was stolen", "was sold"), revocation.replace("\"place\":1", "\"place\":2"));
     let endings: [&[&str]; 6] =
         [&[maps], &[maps, revocation], &[&other_note, maps], &[&other_approver, maps], &[revocation], &[]];
-    for ending in endings {
+    for (ending, passes) in endings.map(|it| (it, false)).into_iter().chain([(&[*revocation, maps][..], true)]) {
         office.write("log", [before, ending].concat().join("\n") + "\n");
-        assert_eq!(office.json(audit)["passed"], false, "{ending:?}");
+        assert_eq!(office.json(audit)["passed"], passes, "{ending:?}");
     }
 }
