@@ -99,6 +99,11 @@ impl Entry {
     pub fn new(release: &Release, files: Files) -> Self {
         Self { mark: Mark::from(&**release), release: Signed(release.statement().clone()), files }
     }
+
+    /// Renumbering can add names anywhere in the map, so the map's own order only breaks ties.
+    fn recency(&self) -> (Option<&u64>, &Files) {
+        (self.files.values().max(), &self.files)
+    }
 }
 
 impl Class {
@@ -117,8 +122,8 @@ impl Class {
         self.entries.extend(other.entries);
         self.read_urgent_dates();
         self.history.compact();
-        // Of two entries for one release, the one with files comes first and stays.
-        self.entries.sort_by(|one, other| one.mark.cmp(&other.mark).then_with(|| other.files.cmp(&one.files)));
+        // Of two entries for one release, the one whose files were numbered last comes first and stays.
+        self.entries.sort_by(|one, other| one.mark.cmp(&other.mark).then_with(|| other.recency().cmp(&one.recency())));
         self.entries.dedup_by(|later, first| later.mark == first.mark);
         let live = self.history.live();
         self.entries.retain(|entry| live.contains(&entry.mark));

@@ -51,6 +51,22 @@ fn files_that_came_from_an_outage_are_removed_once_nothing_names_them() {
     assert!(!before.is_empty() && payloads().all(|file| !before.contains(&file)));
 }
 
+/// Files are named by their hashes, so each seed puts them in another order.
+#[test]
+fn files_that_came_from_an_outage_are_uploaded_only_once() {
+    for seed in 0..12 {
+        let ([first, second], bucket) = pair(&noise(100 + seed, 9000));
+        let alone = second.issuer.without_store();
+        alone.publish(&class("list"), noise(200 + seed, 9000), true, second.tick()).unwrap();
+        first.publish("list", &noise(300 + seed, 9000));
+        alone.publish(&class("list"), noise(400 + seed, 9000), true, first.tick()).unwrap();
+        second.issuer.finish().unwrap();
+        let syncs = bucket.syncs();
+        second.issuer.finish().unwrap();
+        assert_eq!(bucket.syncs(), syncs, "seed {seed}");
+    }
+}
+
 #[test]
 fn a_sweep_of_the_cache_spares_a_revocation_that_is_published_without_the_bucket_meanwhile() {
     let [v1, routine, deny] = versions();
