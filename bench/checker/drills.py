@@ -203,8 +203,8 @@ class OfficeFaults(Faults):
         yield
         for dealer in dealers:
             office = dealer.machine
-            dealer.replace([office.data, office.floor], office.backups[-1], with_floor=True)
-            office.record.add("forgot", node=office.name, since=taken)
+            replaced = dealer.replace([office.data, office.floor], office.backups[-1], with_floor=True)
+            office.record.add("forgot", replaced, t1=replaced, node=office.name, since=taken)
 
 
 class BucketFaults(OfficeFaults):

@@ -157,7 +157,8 @@ class Faults:
         if len(self.machine.backups) > 3:
             shutil.rmtree(self.machine.backups.pop(1))
 
-    def replace(self, lost: list[Path], backup: Path | None = None, with_floor: bool = False) -> None:
+    def replace(self, lost: list[Path], backup: Path | None = None, with_floor: bool = False) -> float:
+        """Returns a time at which the files had been replaced, and no command had run on them yet."""
         began = time.time()
         with self.machine.switched_off(lose_power=False):
             for folder in lost:
@@ -169,7 +170,9 @@ class Faults:
             self.damaged(began)
             if self.machine.floor in lost:
                 self.machine.record.add("floor-replaced", began, node=self.machine.name)
+            replaced = time.time()
         self.come_back()
+        return replaced
 
     def restore_with_floor(self) -> None:
         self.replace([self.machine.data, self.machine.floor], self.rng.choice(self.machine.backups), with_floor=True)
@@ -270,11 +273,11 @@ class DeviceFaults(Faults):
         self.machine.read_status()
         waking.join()
 
-    def replace(self, lost: list[Path], backup: Path | None = None, with_floor: bool = False) -> None:
+    def replace(self, lost: list[Path], backup: Path | None = None, with_floor: bool = False) -> float:
         if self.machine.floor in lost and not self.makeshift_since:
             self.makeshift_since = time.time()
             self.plan(self.rng.uniform(0, 10), self.enrol)
-        super().replace(lost, backup, with_floor)
+        return super().replace(lost, backup, with_floor)
 
     def enrol(self) -> None:
         """The operator runs `init` only if status asks for it. Otherwise each start must have kept the bundles."""
