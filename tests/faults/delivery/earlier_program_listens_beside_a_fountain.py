@@ -1,4 +1,4 @@
-"""An issuer beams 10 classes of 300 bytes and one of 200 KB at 4 kbit/s, which gives its beam a fountain. This program and 3f2bd40 both listen.
+"""An issuer beams 50 classes of 100 bytes and one of 200 KB at 4 kbit/s, which gives its beam a fountain. This program and 3f2bd40 both listen.
 Right: both have everything within ten minutes, and 3f2bd40 finds no frame malformed and asks for no upgrade.
 Usage: earlier_program_listens_beside_a_fountain.py DRIFTCAST, with DRIFTCAST_3F2BD40 set.  Exit 0: right; 1: fault; 2: could not test."""
 
@@ -13,7 +13,7 @@ FOUNTAIN_PARTS = (0x08, 0x09)
 THIS, EARLIER = wires.BIN, os.environ.get("DRIFTCAST_3F2BD40", "")
 need(os.path.isfile(EARLIER), "DRIFTCAST_3F2BD40 must name the earlier program")
 fleet()
-bundles = {f"zone{n}": os.urandom(300) for n in range(10)}
+bundles = {f"zone{n}": os.urandom(100) for n in range(50)}
 for name, data in bundles.items():
     publish(name, data)
 publish("maps", os.urandom(200_000))

@@ -1,7 +1,8 @@
 //! Divides the floors between a beam's [fountain](super::fountain) and the plain lanes of the changes that it carries.
 //!
 //! Earlier programs read only those lanes, and a beam cannot tell who listens. So the fountain first gets what keeps the
-//! ten minutes, then the lanes do, and only what is left makes the fountain faster.
+//! ten minutes, then the lanes do, and only what is left makes the fountain faster. `journal/beam-earlier-listeners.md` has
+//! the figures.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,6 +28,8 @@ const STEADY_PART: f64 = 0.35;
 /// this part of its floor, with which only a few listeners miss them, and only at the highest loss.
 const DEAR_SHARE: f64 = 0.5;
 const BEARABLE_PART: f64 = 0.65;
+/// Lanes with lean floors bring a listener most of its classes, so beside them the fountain needs only this part of its floor.
+const MOP_UP_PART: f64 = 0.5;
 /// The fountain has the revocations too, so it and the lanes may take more than other floors do.
 const MOST_TOGETHER: f64 = 0.98;
 /// They take less beside a new root or a revocation that it lacks.
@@ -158,12 +161,19 @@ impl<'a> Takeover<'a> {
         let is_promised = |it: &&Need| all_fit || it.is_promised || it.is_small_change() || (news_fit && is_news(it));
         let changes = if all_fit { CONTENT } else { LATEST };
         let mut floors = with(&[rounds, news, self.need(Lack::Changes, self.airtime_s(changes))], &is_promised);
-
         let limit = if goes_first { MOST_TOGETHER } else { MOST_BESIDE_URGENT };
+
+        let mut shared = floors.clone();
+        shared[self.place] *= MOP_UP_PART;
+        raise(&mut shared, &self.lanes(Need::lean_floor, |it| all_fit || it.need.group.is_typical), f64::INFINITY);
+        // While changes keep coming, trucks fall further behind than such lanes allow for.
+        if shared.iter().sum::<f64>() <= limit && !self.keep_coming(NEWS_S) {
+            floors = shared;
+        }
         self.wishes(goes_first).iter().for_each(|wish| raise(&mut floors, wish, limit));
         // What is not promised leaves a revocation what it would have had without the lanes.
         raise(&mut floors, &all.iter().copied().enumerate().collect(), all.iter().sum());
-        raise(&mut floors, &self.lanes(1.0, |_| true), limit);
+        raise(&mut floors, &self.lanes(Need::floor, |_| true), limit);
         floors
     }
 
@@ -174,34 +184,41 @@ impl<'a> Takeover<'a> {
         let haste = |is_due: bool| Wish::from_iter((is_due && has_haste).then_some((self.place, floor)));
         let revocations = self.unserved.iter().filter(|it| it.lacks(Lack::Revocation));
         let revocations = revocations.map(|it| (it.item, it.group.weight * it.quick_share()));
-        let lanes = |part, age_s| self.lanes(part, |it| it.need.group.is_typical && it.age_s < age_s);
+        let lanes =
+            |floor: fn(&Need) -> f64, age_s| self.lanes(floor, |it| it.need.group.is_typical && it.age_s < age_s);
         [
-            lanes(STEADY_PART, PROMISE_S),
+            lanes(|it| STEADY_PART * it.floor(), PROMISE_S),
             haste(self.is_rush()),
             revocations.collect(),
-            lanes(1.0, NEWS_S),
-            lanes(1.0, f64::INFINITY),
+            lanes(Need::floor, NEWS_S),
+            lanes(Need::floor, f64::INFINITY),
             haste(true),
         ]
     }
 
-    /// By item, one `part` of the floor of some served needs.
-    fn lanes(&self, part: f64, is_counted: impl Fn(&&Served) -> bool) -> Wish {
+    /// By item, the largest floor of some served needs.
+    fn lanes(&self, floor_of: fn(&Need) -> f64, is_counted: impl Fn(&&Served) -> bool) -> Wish {
         let mut floors = Wish::new();
         for Served { need, .. } in self.served.iter().filter(is_counted) {
             let floor = floors.entry(need.item).or_default();
-            *floor = floor.max(part * need.floor());
+            *floor = floor.max(floor_of(need));
         }
         floors
     }
 
-    /// In a *rush*, changes keep coming, and their lanes would overfill the beam once they had reached every class.
-    /// Trucks would be too far behind by then. Releases of one minute count once, since a batch says nothing of what follows.
+    /// Whether changes have come at many times within this age. Those of one minute count once, since a batch says nothing
+    /// of what follows.
+    fn keep_coming(&self, age_s: f64) -> bool {
+        let minutes = self.served.iter().filter(|it| it.age_s < age_s).map(|it| (it.age_s / 60.0) as u64);
+        BTreeSet::from_iter(minutes).len() >= LEAST_ENTRIES
+    }
+
+    /// In a *rush*, changes come fast, and their lanes would overfill the beam once they had reached every class.
+    /// Trucks would be too far behind by then.
     fn is_rush(&self) -> bool {
-        let is_recent = |it: &&Served| it.need.group.is_typical && it.age_s < RECENT_S;
-        let minutes = BTreeSet::from_iter(self.served.iter().filter(is_recent).map(|it| (it.age_s / 60.0) as u64));
-        let least_floor = self.lanes(1.0, is_recent).into_values().fold(1.0, f64::min);
-        minutes.len() >= LEAST_ENTRIES && least_floor * self.releases.len() as f64 > MOST_FLOORS
+        let recent = self.lanes(Need::floor, |it| it.need.group.is_typical && it.age_s < RECENT_S);
+        self.keep_coming(RECENT_S)
+            && recent.into_values().fold(1.0, f64::min) * self.releases.len() as f64 > MOST_FLOORS
     }
 
     /// The age of the newest revocation or new root that the edition lacks.
