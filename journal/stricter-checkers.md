@@ -45,3 +45,9 @@ Each fault was put into the product for one run. "Seed" is the first history fro
 | has a plain `revoke` displace a release unreported | likewise, and none of 251 seeds |
 
 Random histories seldom reach those last two. My first check of the report asked the device for the wrong list, and only its story showed that.
+
+## A rule that contradicted another
+
+`revoke` signs each class again as urgent. An issuer that is rebuilt then refuses routine releases, and names that version. `jobs_wait_for_review` demanded the refusal, and
+`publications_stand` forbade it. It is now allowed exactly where it is demanded, and a second reader checked that. Of 34 complaints in two records, one is left.
+All 60 doctored records are still caught.

@@ -471,11 +471,15 @@ def publications_stand(history: History) -> Faults:
                 and not history.bundles[one["cls"], one["sha"]]
                 and history.suffered(one["node"], ("rebuild",), one["t0"], publish["t1"])
             ]
+        # `revoke` signs each class again as urgent, and an issuer that has lost its floor since must refuse in any case.
+        repeats = (one for one in history.of["signed"] if any(one["version"] == shown["version"] for shown in named))
+        is_repeat = any(history.suffered(node, ("revoke",), one["t0"], one["t1"]) for one in repeats for node in ISSUERS)
         is_doubted = MAY_LACK in publish["error"] and not is_urgent(publish)
         causes = {
             OVERTAKEN: overlaps
             or any(not history.knowledge.are_in_order(one, publish) or is_undated(one, publish) for one in apart),
-            UNREVIEWED: not is_urgent(publish) and any(is_unreviewed(one, publish) for one in apart),
+            UNREVIEWED: (is_repeat and history.doubts.must_refuse(publish))
+            or (not is_urgent(publish) and any(is_unreviewed(one, publish) for one in apart)),
             RESTORED: is_doubted and history.doubts.may_be_restored(publish),
             MISSED_EPOCH: is_doubted and history.doubts.may_have_missed_epoch(publish),
             UNDECIDED: is_doubted and history.doubts.may_be_undecided(publish),
