@@ -1,4 +1,6 @@
-# What a reader who wrote none of it found
+# What readers who wrote none of it found
+
+## The first check: reading and the explorer
 
 The method was to read the safety code against the promises, and to run the explorer on seeds that nobody had used. The check
 of real daemons passed before and after every fix below, so it found none of them.
@@ -17,9 +19,85 @@ The options that lost were reasoned about, not built. Wider floors can cost an u
 Wrong guess: that the extra frames came from symbols queued below the count of what is owed. A trace showed the count to be
 right, and the requests to be up to 6 s old.
 
-## Left as it is
+### Left as it is
 
 - After a full disk, a device does not make its evicted checkpoint again for 10 minutes, and cannot serve newcomers meanwhile.
 - An in-between release that stalled is refused for a minute, even when a good holder comes.
 - The first release after a theft is signed as urgent. The scorer does not know that, and calls its activation superseded.
 - Two releases of a class with the same date, one of them misdated, both have an unknown age.
+
+## The second check: gateways, mirrors, budgets and a slow beam
+
+The check of real daemons had only wires, a radio and a fast beam, so it said nothing of the newer links. It gained
+[`--remote`](../docs/checking.md#remote-trucks), which holds those to the 21 claims that it had and to three more.
+
+### What the newer pages promise
+
+| Page | Promise | Checked by |
+|---|---|---|
+| gateways, links | A gateway that restarts with its data pushes at once. Any other reaches each truck at its next keepalive. | `pushes_resume` |
+| links | A push that is not acknowledged is repeated, also to an earlier release. | `pushes_resume` |
+| links | Urgent frames pass bulk, and frames shrink on a narrow path. | by hand, below |
+| links, storage | Rows, budgets and the fountain's file stay within the cap. | `storage_is_capped` |
+| links, cellular | No day carries more than the budget, and no crash refills it. | `budgets_cap_bills`, `budgets_never_refill` |
+| links | A spent budget keeps a reserve for the truck's own revocations. | `converges` |
+| https | No stale, mixed, changed or cut mirror makes wrong bytes active or counts as a confirmation. | `only_signed_bytes`, `never_backward`, `honest_age` |
+| https | With any number of writers, a head is whole and never goes back. | `mirrors_stay_whole` |
+| https | Lost files are written again, and a truck resumes after a cut or a restart. | `converges` |
+| https | Damaged files are mended. A login page delays only ordinary data. | by hand, below |
+| capsules, fountain | Junk gets into no payload and buys no signature check. A listener has each small class in ten minutes. | `only_signed_bytes`, `junk_costs_hashes`, `converges` |
+| storage | Activation outlasts a power cut, and a copied floor is not believed. | `atomic_and_durable`, `never_backward` |
+| cellular | A truck moves among a name's addresses, and an idle month has the stated cost. | not checked here |
+| gateways | Four cores serve a million trucks, and `/ready` fails within 65 s. | not checked here |
+| https | Certificates, tokens, proxies, caches and mirrors in buckets work as stated. | not checked here |
+| storage | Hard links, FAT, overlays and the limits of memory work as stated. | not checked here |
+
+### The runs
+
+The program was f20f2ac, or that with the fixes named. The earlier one was 3f2bd40. The machine's load average was 30 to 130, on 32 cores.
+
+| Seed | Options | Fixes | Publications acknowledged | Reads | Healed in | Claims broken |
+|---|---|---|---|---|---|---|
+| 1 | `--remote --duration 90` | | 185 | 257,550 | 554 s | `pushes_resume`, `publications_stand` |
+| 2 | `--bucket --earlier` | | 225 | 85,420 | 28 s | none |
+| 3 | `--remote --earlier` | | 222 | 214,405 | 235 s | `pushes_resume` |
+| 4 | `--remote --bucket` | rows | | | | Commands hung for two minutes. It was stopped, and not judged. |
+| 5 | `--remote --earlier` | rows | 182 | 542,096 | 285 s | `converges`, `hooks_run`, `budgets_cap_bills`, `urgent_stands`, `publications_stand` |
+| 7 | `--remote --duration 60` | rows | 141 | 457,332 | 287 s | `converges`, `hooks_run`, `budgets_cap_bills` |
+| 8 | `--duration 60` | rows | 95 | 204,500 | never | `converges`, `hooks_run`, `publications_stand`, `issuer_ignores_fleet` |
+| 9 | `--bucket --duration 40` | both, on a later commit | 201 | 103,668 | 23 s | none |
+
+No judged run showed unsigned bytes, a version that went back, a lost bundle or too low an age. The slow beam's listeners healed last. With seed 1 they
+lacked three revocations that a slow clock had dated two days back, while larger ones had most of the beam.
+
+| Fault of the product | Found by | Outcome |
+|---|---|---|
+| A power cut cost a gateway its rows | seeds 1 and 3 | [fixed](bugs/power-cut-loses-rows.md) |
+| Renumbered files were uploaded at every transaction | seed 4 | [fixed](bugs/renumbered-files-upload-for-ever.md) |
+| A gateway that lacked payloads sent about 100 kB to each former port of a truck with a budget | seed 5, and a list of that truck's frames | open |
+| A truck emptied all of its budget's buckets, and missed the last revocations | seeds 5 and 7 | open. One cause, an earlier gateway, has a script. Seed 7 had no such gateway, and its cause was not found |
+| A truck without a floor waited for good, after its clock and the issuer's had both been two days fast | seed 8 | open. By reading, it is a further price of [refuting steps back](clocks.md) |
+| Revocations' statements passed a small budget | by hand | open |
+| A login page of 45 s kept a revocation from a truck with 300 kB a day for about ten minutes or more | by hand | open |
+| An emptied file in a mirror of 163 payload files kept a revocation back for over 620 s | by hand | open |
+
+The [known issues](../docs/known-issues.md) have the open ones. Three complaints were the checker's own.
+
+| Complaint | Cause | Outcome |
+|---|---|---|
+| `urgent_stands` | A restore was dated 0.6 s late, so a revocation that followed it looked forgotten. The issuer's log had it. | The record now has the restore's own time. With that time, the claim holds for seed 5. |
+| `publications_stand` | `revoke` signs each class again as urgent, which the checker does not know. A rebuilt issuer then rightly refuses routine releases. | [Mostly mended](stricter-checkers.md#a-rule-that-contradicted-another). |
+| `issuer_ignores_fleet` | The relay's notes grew by 33 bytes, probably at their save every ten minutes. | Left. |
+
+### Whether the new claims can fail
+
+Eight doctored records were added, and all 60 are caught on the record of seed 1. A build was made whose mirror ignores the other writer's releases, and whose
+general bucket holds 70%. With seed 6 it broke `mirrors_stay_whole` 60 times and `budgets_cap_bills` within 12 s, and no other claim. `pushes_resume` found a real fault.
+
+### Bulk, by hand
+
+One gateway sent 8 MB to 12 trucks, of which four ran 3f2bd40, and a revocation followed while all still lacked the bundle. That was done once in each of ten ways.
+At 60 Mbit/s it was plain, urgent or superseded, or the gateway was killed, paused or had its payload damaged. With no rate it was plain, or the path had an MTU of 1,280,
+dropped large frames or lost 5%. Every truck had the revocation within 0.2 s of the end of `publish`, and the bundle within 16 s.
+
+The record does not show when the beam sent capsules or a fountain. No parser was fuzzed in this check.
