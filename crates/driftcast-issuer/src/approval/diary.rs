@@ -40,6 +40,13 @@ struct Signed {
     sha256: [u8; 32],
 }
 
+impl Signed {
+    /// Whether it outranks `other`, or was proposed later. The two differ if one was proposed for a root that waits.
+    fn is_after(&self, other: Version) -> bool {
+        self.version > other || self.version.counter() > other.counter()
+    }
+}
+
 impl Diary {
     /// Reads `KEY_FILE.diary`. A key gets one with its first signature.
     pub fn beside(disk: &dyn Disk, key_file: &Path) -> Result<Self> {
@@ -67,12 +74,12 @@ impl Diary {
         let name = format!("{}/{}", proposal.trust().fleet(), release.class);
         let (known, this) =
             (self.contents.classes.get(&name), Signed { version: release.version, sha256: release.sha256 });
-        if let Some(later) = known.map(|it| it.last).filter(|last| last.version >= this.version && *last != this) {
+        if let Some(later) = known.map(|it| it.last).filter(|last| !this.is_after(last.version) && *last != this) {
             return Err(ApprovalError::Stale(later.version));
         }
         let urgent = known.and_then(|it| it.last_urgent).filter(|urgent| Some(urgent.version) != abandoned);
         let shown = proposal.present().map_or(Version::NONE, |present| present.release.decision());
-        let is_skipped = |signed: &Signed| signed.version > shown && signed.sha256 != this.sha256;
+        let is_skipped = |signed: &Signed| signed.is_after(shown) && signed.sha256 != this.sha256;
         if let Some(skipped) = urgent.filter(is_skipped) {
             return Err(ApprovalError::SkipsUrgent(skipped.version));
         }

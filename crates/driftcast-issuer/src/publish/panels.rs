@@ -88,9 +88,16 @@ pub(crate) fn submit(
     let publication = machine.transact_with_floor(|state| {
         let ledger = machine.verify(state.clone())?;
         let (release, record, follows) = (release.clone(), record.clone(), super::follows(&ledger, class));
+        let is_retry = made.is_some();
         let publication = made.get_or_insert(Publication { release, record, follows, trouble: None });
         if state.history(class).marks.get(&mark) == Some(&Source::Log) {
-            return Ok(publication.clone());
+            // An earlier command's release is reported as published only while devices would still get it.
+            let stands = |winner: &Release| winner.place().id() == mark.id() && ledger.trust.upholds(winner);
+            if is_retry || ledger.winner(class).is_some_and(stands) {
+                return Ok(publication.clone());
+            }
+            let cause = "it was published before, and a later decision or root has replaced it. Propose it again";
+            return Err(IssuerError::StaleRelease { class: class.clone(), cause });
         }
         let release = &publication.release;
         check(machine, &ledger, proposal, release)?;

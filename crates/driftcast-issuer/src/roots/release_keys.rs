@@ -60,8 +60,9 @@ fn others(trust: &Trust, twins: &[Trust], change: &Change) -> Vec<ReleaseKey> {
     for listed in present.iter_mut().filter(|_| trust.has_lost_panels()) {
         listed.holder = trust.first_holder(listed).clone();
     }
-    let mut others = Vec::<ReleaseKey>::new();
-    for listed in forgotten.chain(&present).filter(stays).chain(&change.delegate) {
+    let (old, mut others) = (Vec::from_iter(forgotten.chain(&present)), Vec::<ReleaseKey>::new());
+    let named = Vec::from_iter(change.delegate.iter().map(|listed| with_kept_classes(listed, &old, change)));
+    for listed in old.into_iter().filter(stays).chain(&named) {
         for earlier in others.iter_mut().filter(|earlier| earlier.panel().and(listed.panel()).is_some()) {
             earlier.classes.retain(|class| !listed.allows(class));
         }
@@ -69,4 +70,14 @@ fn others(trust: &Trust, twins: &[Trust], change: &Change) -> Vec<ReleaseKey> {
     }
     others.retain(|listed| !listed.classes.is_empty());
     others
+}
+
+/// A panel that is named again keeps each class that the change gives to no other key. A delegate's would go back to the
+/// issuer's key, but nobody could sign a panel's.
+fn with_kept_classes(named: &ReleaseKey, old: &[&ReleaseKey], change: &Change) -> ReleaseKey {
+    let is_same =
+        |it: &&&ReleaseKey| it.key == named.key && named.panel().is_some() && !change.remove.contains(&it.key);
+    let given = || change.delegate.iter().flat_map(|it| &it.classes).chain(&change.allow_classes);
+    let kept = old.iter().filter(is_same).flat_map(|it| &it.classes).filter(|class| given().all(|it| it != *class));
+    ReleaseKey { classes: kept.chain(&named.classes).cloned().collect(), ..named.clone() }
 }

@@ -52,6 +52,40 @@ fn a_waiting_proposal_holds_nothing_up_and_outlasts_a_rotation_and_a_second_subm
 }
 
 #[test]
+fn a_second_submission_fails_once_devices_would_no_longer_get_its_release() {
+    for is_new_panel in [false, true] {
+        let (rig, [deny, allow]) = (Rig::new(1), versions());
+        let people = People::in_charge(&rig);
+        let revocation = people.prepare(&rig, &deny, true);
+        submit(&rig, &revocation);
+        if is_new_panel {
+            People::in_charge(&rig);
+        } else {
+            people.publish(&rig, &allow, false);
+        }
+        assert!(is_stale(&rig, &revocation));
+    }
+}
+
+#[test]
+fn an_approval_for_a_root_that_waits_blocks_no_revocation_and_hides_none() {
+    let (rig, [v1, deny, other]) = (Rig::new(1), versions());
+    let (people, mut diary) = (People::in_charge(&rig), empty_diary());
+    people.publish(&rig, &v1, true);
+    let root = rig.issuer.propose(&Change::default(), &[], rig.tick(), &mut || rig.secret()).unwrap();
+    let same = driftcast_issuer::Decision { content: Content::Bundle(v1), urgent: false, now: rig.tick() };
+    let early = rig.issuer.propose_release(&class("list"), &same, Some(&root.trust().unwrap()), &|_| ()).unwrap();
+    diary.admit(&early, rig.tick(), None).unwrap();
+    let revocation = propose(&rig, Content::Bundle(deny), true);
+    assert_eq!(diary.admit(&revocation, rig.tick(), None).unwrap(), Some(early.release().version));
+
+    rig.issuer.accept(&root).unwrap();
+    submit(&rig, &people.approve(&rig, &[0, 1], &early));
+    let refusal = diary.admit(&propose(&rig, Content::Bundle(other), true), rig.tick(), None);
+    assert!(matches!(refusal, Err(ApprovalError::SkipsUrgent(it)) if it == revocation.release().version));
+}
+
+#[test]
 fn a_stale_proposal_undoes_no_later_revocation_at_an_approver_at_the_issuer_or_on_a_device() {
     for is_urgent in [false, true] {
         let (rig, [v1, stale, deny]) = (Rig::new(1), versions());

@@ -131,6 +131,21 @@ fn a_new_panel_can_approve_before_its_root_is_in_force_so_that_newcomers_never_l
 }
 
 #[test]
+fn a_panel_that_is_given_another_class_keeps_its_own_unless_the_same_root_gives_them_away() {
+    let (rig, [v1]) = (Rig::new(1), versions());
+    let people = People::in_charge(&rig);
+    people.publish(&rig, &v1, true);
+    let mut zones = people.take_charge();
+    zones.delegate[0].classes = vec![class("zones")];
+    let rotation = rig.rotate(&zones);
+    assert_eq!((rotation.left_behind, newcomer(&rig).active("list")), (vec![], Some(v1)));
+    assert_eq!(keys_for(&rotation.trust, "list"), keys_for(&rotation.trust, "zones"));
+
+    let trust = rig.rotate(&Change { allow_classes: vec![class("list")], ..zones.clone() }).trust;
+    assert_eq!((keys_for(&trust, "zones"), trust.root().panel_of(&class("list"))), (zones.delegate, None));
+}
+
+#[test]
 fn no_other_key_gets_a_panels_class_unless_the_same_root_expressly_drops_the_panel() {
     let (rig, [v1]) = (Rig::new(1), versions());
     let (people, key) = (People::in_charge(&rig), rig.key());
