@@ -9,3 +9,10 @@ Script: `narrow_path_is_remembered_for_ever`.
 - **Fix.** Narrow routes are looked at again in turn, 128 peers a second.
 - **Test.** The script.
 - **Cost.** A path that stays narrow starts its peer afresh each time that the kernel forgets.
+
+## Frames that were never full
+
+`narrow_path_is_found_slowly_for_a_row` failed in 8 of 80 runs. I blamed the load, but a capture showed frames of 1,085 to 1,133 bytes on a path that carries 1,000. Only frames that
+would not fit the next smaller size, 1,232, counted against the present one. So a release whose symbols happened to fill no frame was sent at a hopeless size for ever.
+Each plateau is now judged by the frames that would not fit it. The smallest is judged only from the one above it, so that a run of lost reports cannot shrink frames to 200 bytes.
+After that, none of 100 runs failed.

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use driftcast_core::Uptime;
 use driftcast_core::node::Path;
 
-use super::frame_size::FrameSize;
+use super::frame_size::{FrameSize, Large};
 use super::tally::Tally;
 use super::window::{Sample, Window};
 use crate::link::control::{self, Control, HEADER_BYTES};
@@ -40,8 +40,7 @@ const BATCH_RATE: f64 = 50.0;
 #[derive(Clone, Copy, Debug, Default)]
 struct Totals {
     bytes: u64,
-    large_frames: u64,
-    large_bytes: u64,
+    large: Large,
     /// How long bursts have waited for the sender, after the path was ready for them.
     waited_us: f64,
 }
@@ -184,10 +183,7 @@ impl Flow {
         self.is_refilling |= needs_base && is_empty;
         self.is_draining = needs_base && !self.is_refilling && self.is_busy();
         self.sent.bytes += bytes as u64;
-        if self.size.is_large(len) {
-            self.sent.large_frames += frames as u64;
-            self.sent.large_bytes += bytes as u64;
-        }
+        self.sent.large.add(len, frames as u64, bytes as u64);
         if frames > 1 {
             self.sent.waited_us += (now.0 as f64 - CATCH_UP_US - self.next_frame_us).max(0.0);
         }
@@ -285,12 +281,11 @@ impl Flow {
             finds_base: poll.finds_base,
             waited_us: poll.sent.waited_us - before.waited_us,
         });
-        let (old_size, small_bytes) = (self.size.bytes(), sent_bytes - (poll.sent.large_bytes - before.large_bytes));
-        match delivered {
-            Some(bytes) if bytes > small_bytes => self.size.count_arrival(now),
+        let old_size = self.size.bytes();
+        if let Some(verdict) = verdict {
             // Where polls were lost as well, the path may just have been down.
-            Some(_) if skipped == 0 => self.size.count_loss(now, poll.at, poll.sent.large_frames - before.large_frames),
-            _ => {}
+            let sent_at = (skipped == 0).then_some(poll.at);
+            self.size.count(now, sent_at, poll.sent.large.since(before.large), verdict.lost_bytes);
         }
         self.size.confirm(now, poll.len);
         if self.size.bytes() != old_size {

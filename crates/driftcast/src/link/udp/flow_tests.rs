@@ -490,3 +490,16 @@ fn a_burst_is_what_the_pace_and_the_window_have_left_to_a_sender_that_is_behind(
     flow.send(Uptime(60_000), 1_400, 22);
     assert!(flow.ready_at() > Some(Uptime(60_000)));
 }
+
+#[test]
+fn frames_that_vanish_shrink_even_if_they_were_never_full() {
+    for (len, expected) in [(1_300, 1_232), (1_100, 976), (700, 548), (300, 1_400)] {
+        let mut flow = Flow::new(Uptime(0), 1_400, Some(1_000), 1);
+        for now in (1..=10).map(|second| Uptime(second * 1_000_000)) {
+            let poll = flow.send(now, len, 1).unwrap_or_else(|| flow.poll(now));
+            let Control::Poll { id, .. } = poll else { panic!("it is no poll") };
+            flow.take_report(now + 1_000, id, 0);
+        }
+        assert_eq!(flow.frame_bytes(), expected, "{len}");
+    }
+}
