@@ -112,7 +112,21 @@ impl Node {
         if self.state.config.classes.as_ref().is_some_and(BTreeSet::is_empty) {
             link.relay_all();
         }
+        if self.state.is_on_battery {
+            link.run_on_battery();
+        }
         id
+    }
+
+    /// Says that the device runs on a battery. It then fetches only the classes that it takes. On a shared link it beacons
+    /// every 8 s while it is alone, and answers after everybody else. A sensor in a yard sends about a twentieth as much.
+    ///
+    /// It is off because such a device carries no other class, and two that pass each other may not notice. Turn it on for
+    /// one that stays in its place. See `journal/batteries.md`.
+    pub fn run_on_battery(&mut self, now: Now) {
+        (self.state.is_on_battery, self.state.agenda.plan_is_stale) = (true, true);
+        self.links.iter_mut().flatten().for_each(Link::run_on_battery);
+        self.settle(now);
     }
 
     /// Lets a wire's budget pay for all of the classes that the device does not take, and not only for their small

@@ -139,6 +139,8 @@ impl Draw {
                 count,
                 buffer_mb,
                 classes,
+                // A pair must notice each other within a second, which two devices on batteries do not.
+                battery: Some(false),
                 ..GroupSpec::default()
             });
             for name in (0..count).map(|number| format!("{prefix}{number}")) {

@@ -167,6 +167,9 @@ impl Device {
     fn boot(&mut self, now_us: u64) -> Result<Box<Program>> {
         let mut program = self.open(now_us)?;
         let now = self.clocks.now(now_us);
+        if self.setup.scenario.group(self.id).is_some_and(|group| group.is_on_battery) {
+            program.node.run_on_battery(now);
+        }
         let add_link = |port: &_| program.node.add_link(now, self.setup.link_config(self.id, *port));
         program.links = self.ports.iter().map(add_link).collect();
         if let (Some(publisher), Some(paths)) = (&mut self.publisher, &self.home.issuer) {

@@ -10,7 +10,7 @@ use super::STAMPED_STOCK;
 use super::link::{Access, Link};
 use super::{
     Action, Behaviour, Bundle, BundleSpec, DEFAULT_STAMP_BITS, DEFAULT_SYNC_US, DeviceId, Fault, FaultSpec, Files,
-    Group, GroupSpec, HostileSpec, LinkSpec, MAX_DEVICES, Roster, Scenario, Spec, micros, share,
+    Group, GroupSpec, HostileSpec, Kind, LinkSpec, MAX_DEVICES, Roster, Scenario, Spec, micros, share,
 };
 
 const MTU_RANGE: std::ops::RangeInclusive<usize> = 200..=65_000;
@@ -128,6 +128,7 @@ fn add_group(scenario: &mut Scenario, spec: &GroupSpec) -> Result<()> {
     scenario.groups.push(Group {
         slowdown,
         sync_us,
+        is_on_battery: spec.battery.unwrap_or(spec.kind == Kind::Sensor),
         kind: spec.kind,
         cap_bytes: spec.buffer_mb.map(|mb| (mb * 1e6) as u64),
         classes: spec.classes.as_ref().map(|classes| classes.iter().cloned().collect()),

@@ -60,6 +60,7 @@ pub struct Group {
     pub cap_bytes: Option<u64>,
     /// `None` takes every class.
     pub classes: Option<BTreeSet<String>>,
+    pub is_on_battery: bool,
     pub slowdown: f64,
     pub sync_us: u64,
 }

@@ -58,6 +58,8 @@ pub struct GroupSpec {
     pub buffer_mb: Option<f64>,
     /// What the devices activate and are scored on. The default is every class.
     pub classes: Option<Vec<String>>,
+    /// Whether the devices are told that they run on batteries. By default sensors are.
+    pub battery: Option<bool>,
     /// How many times as long as the simulator's stated rates their processors take. The default is 1.
     pub slowdown: Option<f64>,
     /// The time for each sync of their disks. The default is [`super::DEFAULT_SYNC_US`].

@@ -1,6 +1,7 @@
 //! Whole fleets, in the simulator and in real time.
 
 mod bad_disks;
+mod batteries;
 mod beams;
 mod explore;
 mod explored;

@@ -111,6 +111,12 @@ impl Daemon {
         self.handle.store().check_with(check);
     }
 
+    /// Sends as little as a device can that still serves its own classes, as `--battery` does. See
+    /// [`Node::run_on_battery`](driftcast_core::node::Node::run_on_battery).
+    pub fn run_on_battery(&mut self) {
+        self.relay.node.run_on_battery(self.relay.clock.now());
+    }
+
     /// Relays until [`Handle::stop`], and then saves what has been fetched.
     /// The directory stays locked until every [`Handle`] has been dropped and the last job has ended.
     pub fn run(self) -> Result<()> {

@@ -40,7 +40,7 @@ pub struct Relay {
     links: Vec<Link>,
     lanes: Lanes,
     waiter: Waiter,
-    clock: Clock,
+    pub clock: Clock,
     requests: Receiver<Request>,
     inbox: Inbox,
     next_tick: Uptime,

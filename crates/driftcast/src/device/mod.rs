@@ -103,6 +103,11 @@ pub struct RunArgs {
     #[command(flatten)]
     pub checks: CheckArgs,
 
+    /// Spare a battery: beacon rarely, answer last, and relay no other classes. For a device that stays in its place
+    // `Node::run_on_battery` says what it gains, and why it is off.
+    #[arg(long)]
+    pub battery: bool,
+
     /// The memory that the daemon may use, in millions of bytes [default: its limit, or half of the machine's]
     #[arg(long, value_name = "MB", value_parser = clap::value_parser!(u64).range(16..=100_000_000))]
     pub memory_mb: Option<u64>,

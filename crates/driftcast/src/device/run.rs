@@ -29,7 +29,10 @@ pub fn run(args: RunArgs) -> Result<()> {
 
 fn serve(setup: Setup, newest: Vec<Release>, args: RunArgs) -> Result<()> {
     let mirrors = args.mirrors.open(&setup, None)?;
-    let daemon = Served::open_from(setup, newest, &args.api, args.hooks.clone())?;
+    let mut daemon = Served::open_from(setup, newest, &args.api, args.hooks.clone())?;
+    if args.battery {
+        daemon.run_on_battery();
+    }
     let checker = Checker::new(args.checks.clone(), &args.place.data);
     daemon.check_with(checker.clone());
     let (data, handle) = (args.place.data.clone(), daemon.handle());

@@ -89,6 +89,11 @@ impl Served {
         self.daemon.check_with(checker);
     }
 
+    /// See [`Daemon::run_on_battery`].
+    pub fn run_on_battery(&mut self) {
+        self.daemon.run_on_battery();
+    }
+
     pub fn handle(&self) -> Handle {
         self.daemon.handle()
     }

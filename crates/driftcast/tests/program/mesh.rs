@@ -225,3 +225,25 @@ fn bundles_of_no_bytes_and_of_one_byte_arrive() {
         truck.wait_for("tiny", bundle);
     }
 }
+
+#[test]
+fn a_device_on_a_battery_serves_its_own_class_and_fetches_no_other() {
+    let (fleet, air, rules, maps) = (Fleet::new(), Air::new(3, 0.0), noise(20_000, 1), noise(5_000, 2));
+    fleet.publish_with("maps", &maps, &["--urgent"]);
+    fleet.publish("rules", &rules);
+    let [gate, sensor, truck] = [fleet.holder("gate", "rules", &rules), fleet.device("sensor"), fleet.device("truck")];
+    std::fs::write(fleet.path("sensor.toml"), "battery = true\nclass = [\"rules\"]\n").unwrap();
+    let link = |radio| [air.link(radio, 3_000_000)];
+    let _sensor = sensor.start_as(sensor.run_command(&link(1)).arg("--config").arg(fleet.path("sensor.toml")));
+    let _others = [gate.start(&link(0)), truck.start(&link(2))];
+    (0..2).for_each(|radio| air.place(radio, Some(0)));
+    sensor.wait_for("rules", &rules);
+    air.place(0, None);
+    air.place(2, Some(0));
+    truck.wait_for("rules", &rules);
+    // Now the sensor overhears all of the maps.
+    air.place(0, Some(0));
+    truck.wait_for("maps", &maps);
+    let cached = std::fs::read_dir(sensor.data.join("cache")).unwrap().map(|entry| entry.unwrap().path());
+    assert_eq!(cached.filter(|path| path.extension() == Some("payload".as_ref())).count(), 1);
+}

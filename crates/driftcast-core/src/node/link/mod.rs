@@ -162,6 +162,12 @@ impl Link {
         }
     }
 
+    pub fn run_on_battery(&mut self) {
+        if let Driver::Shared(shared) = &mut self.driver {
+            shared.timers.is_on_battery = true;
+        }
+    }
+
     pub fn note_path_back(&mut self, now: Uptime) {
         if let Driver::Peer(peer) = &mut self.driver {
             peer.note_path_back(now);

@@ -25,6 +25,8 @@ pub struct Timers {
     pub is_source: bool,
     /// Whether a shared link has room for answers that may not be needed. See the governor.
     pub is_quiet: bool,
+    /// See [`Node::run_on_battery`](crate::node::Node::run_on_battery). It is set only on a shared link.
+    pub is_on_battery: bool,
     /// For what somebody is waiting for, and for what can wait.
     pub pressing: Limits,
     pub routine: Limits,
@@ -42,6 +44,7 @@ impl Timers {
             equals: Group::default(),
             is_source: true,
             is_quiet: false,
+            is_on_battery: false,
             pressing: timing.pressing(0),
             routine: timing.routine(0),
             labels_heard: 0,
@@ -95,7 +98,8 @@ impl Timers {
     /// The wait before an answer. Only those who can give it compete, so the one holder in a crowd need not wait long.
     /// It still allows for a few that have not been heard yet.
     pub fn answer_backoff_us(&mut self, rounds: u8) -> u64 {
-        self.backoff_among(self.answerers(), rounds)
+        let is_last = self.is_on_battery && self.others() > 1;
+        self.backoff_among(self.answerers(), rounds) + if is_last { self.timing.battery_wait_us() } else { 0 }
     }
 
     /// [`Self::answer_backoff_us`] for an answer that may have been given in vain before.

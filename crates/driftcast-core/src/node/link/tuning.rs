@@ -15,6 +15,9 @@ const BEACON_US: u64 = 125_000;
 const BEACON_AIRTIMES: u64 = 100;
 /// The adverts of a device that is alone take one part in this many of the airtime.
 const LONE_AIRTIMES: u64 = 210;
+/// The least gap between those of a device on a battery. Any other neighbour speaks first, so this only decides how soon
+/// two such devices notice each other.
+pub const BATTERY_BEACON_US: u64 = 8_000_000;
 /// A typical advert with its requests.
 pub const REPORT_BYTES: usize = 64;
 /// After this many beacons without a frame a device is alone, and a request that is not repeated has lapsed.
@@ -159,6 +162,11 @@ impl Timing {
     /// The gap after an advert of `len` bytes that nobody seems to hear.
     pub fn lone_gap_us(&self, len: usize) -> u64 {
         self.beacon_us.max(LONE_AIRTIMES * LinkConfig { rate_bps: self.ceiling_bps, ..self.config }.airtime_us(len))
+    }
+
+    /// How much longer than others a device on a battery waits before it answers. By then it has heard any that will.
+    pub fn battery_wait_us(&self) -> u64 {
+        self.round_us().min(LONGEST_BACKOFF_US + self.answer_us())
     }
 
     /// For how long the help of other senders can stand in for this device's own. A worn payload comes in bursts, taking

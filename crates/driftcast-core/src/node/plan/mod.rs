@@ -31,6 +31,8 @@ const RESERVED_BYTES: u64 = 128 * 1024;
 /// All that a plan depends on.
 pub struct Inputs<'a> {
     pub config: &'a Config,
+    /// Whether the device holds payloads of the classes that it does not take.
+    pub relays: bool,
     pub catalog: &'a Catalog,
     pub holdings: &'a Holdings,
     pub setbacks: &'a Setbacks,
@@ -169,7 +171,9 @@ impl Inputs<'_> {
 
     /// Gives what the device does not need for itself to its neighbours.
     fn admit_for_neighbours(&self, room: &mut Room<'_>, short_of_memory: &BTreeMap<ClassId, u64>) {
-        let classes = |takes| self.catalog.classes.iter().filter(move |(_, class)| class.takes == takes);
+        let classes = |takes| {
+            self.catalog.classes.iter().filter(move |(_, class)| class.takes == takes && (takes || self.relays))
+        };
         for takes in [true, false] {
             // Every neighbour may have dropped an in-between release, so a long one gets only what the newest ones leave.
             for (id, class) in classes(takes) {

@@ -42,6 +42,7 @@ const SCRUB_US: u64 = 1800 * 1_000_000;
 
 pub struct State {
     pub config: Config,
+    pub is_on_battery: bool,
     clock: Clock,
     admission: Admission,
     pub catalog: Catalog,
@@ -113,6 +114,7 @@ impl State {
             collector: Collector::restore(fountain, catalog.trust.epoch()),
             spring: Spring::default(),
             config,
+            is_on_battery: false,
             clock,
             admission,
             catalog,

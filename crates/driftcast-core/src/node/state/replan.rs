@@ -30,7 +30,8 @@ impl State {
         self.offer_sheltered();
         let Self { config, catalog, payloads, setbacks, offered, .. } = &*self;
         let (holdings, asked_bytes) = (&payloads.holdings, self.asked_room.values().sum());
-        let plan = Inputs { config, catalog, holdings, setbacks, offered, asked_bytes, now: now.uptime }.plan();
+        let relays = !self.is_on_battery;
+        let plan = Inputs { config, relays, catalog, holdings, setbacks, offered, asked_bytes, now: now.uptime }.plan();
         self.lent_room = if plan.has_lent_room { self.asked_room.clone() } else { BTreeMap::new() };
         let Plan { mut chosen, short, short_of_memory, admitted, frozen, sounded, wanted, planned_bytes, .. } = plan;
         self.payloads.watched = plan.watched;

@@ -99,6 +99,7 @@ impl Program {
                 let cap_mb = group.cap_bytes.map_or(100_000_000, |bytes| bytes / 1_000_000);
                 command.args(["device", "run"]).arg(&self.paths.data).arg("--trust").arg(self.trust());
                 command.args(group.classes.iter().flatten().flat_map(|class| ["--class", class]));
+                command.args(group.is_on_battery.then_some("--battery"));
                 command.args(["--storage-cap-mb", &cap_mb.to_string()])
             }
         };

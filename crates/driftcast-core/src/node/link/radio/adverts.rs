@@ -4,7 +4,7 @@ use fastrand::Rng;
 
 use super::super::timers::Timers;
 use super::super::trickle::{Limits, Trickle};
-use super::super::tuning::{LINE_NEIGHBOURS, NONCE_US, REPEATS};
+use super::super::tuning::{BATTERY_BEACON_US, LINE_NEIGHBOURS, NONCE_US, REPEATS};
 use super::super::{View, advert};
 use super::turns::PageTurns;
 use crate::Uptime;
@@ -203,7 +203,8 @@ impl Adverts {
                 out.clear();
                 Advert { inventory: None, rejected: 0, ..advert }.write(out);
             }
-            self.beacon_gap_us = timing.lone_gap_us(out.len());
+            let least_us = if timers.is_on_battery { BATTERY_BEACON_US } else { 0 };
+            self.beacon_gap_us = timing.lone_gap_us(out.len()).max(least_us);
             self.beacon_at = Some(now + timers.rng.u64(self.beacon_gap_us * 3 / 4..=self.beacon_gap_us * 5 / 4));
         }
     }

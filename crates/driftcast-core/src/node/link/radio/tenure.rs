@@ -6,6 +6,8 @@
 //! While the help of other senders meets the payload's floor, the holder is *covered*. It then does not volunteer, and it
 //! stops for lower labels. An asker may be out of their reach, though. So a covered holder still volunteers when it is
 //! *overdue*, and goes on if an asker *prefers* it, by naming it first.
+//!
+//! A device on a battery *rests* for a while before each probe. Any help then keeps it from volunteering, even when it is overdue.
 
 use std::ops::Range;
 
@@ -32,6 +34,10 @@ const MOST_REDRAWS: u8 = 2;
 const FORWARDER_PROBES: u8 = 3;
 /// A pair's lease outlasts a fade of this long. A longer one would keep a slow radio on a payload that nobody needs now.
 const LONGEST_FADE_US: u64 = 2_000_000;
+/// Each rest is drawn up to this, so that a liar that drips symbols cannot count on it to outlast a short contact.
+const LONGEST_REST_US: u64 = 30_000_000;
+/// A request ends a rest only if it names the device among its first so many senders.
+const FIRST_CHOICES: usize = 4;
 
 pub struct Tenure {
     label: Option<u8>,
@@ -73,6 +79,8 @@ struct Calls {
     /// When it is overdue, and the latest that this can be.
     overdue_at: Uptime,
     latest_at: Uptime,
+    /// Until then a device on a battery leaves them to any other sender, however little that helps.
+    rests_until: Uptime,
     /// One bit for each label that has been heard helping.
     labels: u64,
     /// The most that any asked for, of those that asked for so little that they are answered whole.
@@ -107,7 +115,12 @@ impl Calls {
         let patience_us = timers.timing.patience_us().min(LONGEST_COVER_US / 4);
         let overdue_at = now + timers.rng.u64(patience_us..=2 * patience_us);
         let latest_at = now + timers.rng.u64(LONGEST_COVER_US / 2..=LONGEST_COVER_US);
-        Self { first_at: now, last_at: now, overdue_at, latest_at, ..Self::default() }
+        let rests_until = if timers.is_on_battery { now + timers.rng.u64(..=LONGEST_REST_US) } else { now };
+        Self { first_at: now, last_at: now, overdue_at, latest_at, rests_until, ..Self::default() }
+    }
+
+    fn is_resting(&self, now: Uptime) -> bool {
+        self.labels != 0 && now < self.rests_until
     }
 
     fn is_overdue(&self, now: Uptime, timers: &Timers) -> bool {
@@ -214,14 +227,16 @@ impl Tenure {
         } else if is_chosen && !self.is_preferred(now) {
             self.unpreferred = FORWARDER_PROBES;
         }
-        let is_covered = !self.is_preferred(now) && self.is_covered(now, timers);
+        let is_spare =
+            self.calls.is_resting(now) && !request.senders.iter().take(FIRST_CHOICES).any(|it| Some(*it) == self.label);
+        let is_covered = !self.is_preferred(now) && (is_spare || self.is_covered(now, timers));
         if is_chosen && !is_covered {
             self.leased_until = self.leased_until.max(Some(until));
             // A radio with a duty cycle may get no turn within a short lease.
             self.credit_bytes = self.credit_bytes.max(PROBE_FRAMES * timing.config.mtu as u64);
             self.start_afresh(now, timers);
             self.part_from_twin(now, call.bytes, timers);
-        } else if !self.has_credit() {
+        } else if !self.has_credit() && !self.calls.is_resting(now) {
             let is_short = call.bytes <= 2 * timing.short_bytes();
             self.calls.short_bytes = self.calls.short_bytes.max(if is_short { call.bytes } else { 0 });
             self.calls.is_urgent |= call.priority == Priority::Urgent;
@@ -308,6 +323,9 @@ impl Tenure {
     /// Volunteers if it is time. The stream has been held back until `held_until`, and may have nothing ready yet.
     pub fn poll(&mut self, now: Uptime, is_ready: bool, held_until: Uptime, is_forwarding: bool, timers: &mut Timers) {
         self.leased_until.take_if(|until| *until <= now);
+        if self.calls.is_resting(now) {
+            self.timer.reset(now);
+        }
         let Some(due_at) = self.timer.due_at() else { return };
         // Whatever held this device back may have held many, which must not all begin at once.
         let was_held = due_at < held_until && self.calls.redraws < MOST_REDRAWS;
