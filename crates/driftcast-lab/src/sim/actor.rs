@@ -118,14 +118,24 @@ impl<'a> Actor<'a> {
         !self.has_acted && self.inbox.front().is_some_and(|arrival| arrival.at_us <= now_us)
     }
 
-    /// Takes its steps from `now_us` up to `last_us`, while the rest of its party is at `now_us`, and returns when it is
-    /// next due. It stops where it would touch the medium. Nothing can reach it sooner than its links' latency, which is
-    /// the lookahead of conservative parallel simulation.
-    pub fn run_ahead(&mut self, (now_us, last_us): (u64, u64)) -> Result<u64> {
-        let waits_for_turn = self.radios.iter().any(|radio| radio.waiting.is_some() && radio.csma.is_none());
-        let latency_us = self.radios.iter().map(|radio| radio.link.latency_us).min().filter(|_| !waits_for_turn);
-        let last_us = last_us.min(now_us + latency_us.unwrap_or(0)).min(self.goes_at_us());
-        let mut due_us = now_us;
+    pub fn least_latency_us(&self) -> u64 {
+        self.radios.iter().map(|radio| radio.link.latency_us).min().unwrap_or(0)
+    }
+
+    fn waits_for_turn(&self) -> bool {
+        self.radios.iter().any(|radio| radio.waiting.is_some() && radio.csma.is_none())
+    }
+
+    /// The last time that nothing its party does from `now_us` on can affect. No frame reaches it sooner than its links'
+    /// latency, which is the lookahead of conservative parallel simulation.
+    pub fn undisturbed_until_us(&self, now_us: u64) -> u64 {
+        if self.waits_for_turn() { now_us } else { self.goes_at_us().min(now_us + self.least_latency_us()) }
+    }
+
+    /// Takes its steps from `due_us` up to `last_us`, while the rest of its party is at `now_us`, and returns when it is
+    /// next due. It stops where it would touch the medium, or could be disturbed.
+    pub fn run_ahead(&mut self, mut due_us: u64, (now_us, last_us): (u64, u64)) -> Result<u64> {
+        let (waits_for_turn, last_us) = (self.waits_for_turn(), last_us.min(self.undisturbed_until_us(now_us)));
         while !self.has_acted && due_us <= last_us {
             self.act(due_us)?;
             self.has_acted = waits_for_turn || self.medium_due_us() <= due_us;

@@ -18,6 +18,19 @@ impl Agenda {
         self.tree[1]
     }
 
+    /// Visits the time and slot of each alarm that rings by `last_us`, in no order.
+    pub fn for_each_by(&self, last_us: u64, visit: &mut impl FnMut(u64, usize)) {
+        self.visit_below(1, last_us, visit);
+    }
+
+    fn visit_below(&self, node: usize, last_us: u64, visit: &mut impl FnMut(u64, usize)) {
+        match self.tree[node] {
+            (at_us, _) if at_us > last_us => {}
+            (at_us, slot) if node >= self.tree.len() / 2 => visit(at_us, slot),
+            _ => (2 * node..2 * node + 2).for_each(|child| self.visit_below(child, last_us, visit)),
+        }
+    }
+
     pub fn get(&self, slot: usize) -> u64 {
         self.tree[self.tree.len() / 2 + slot].0
     }

@@ -23,6 +23,8 @@ const MAX_OPEN_WINDOWS: usize = 256;
 const HEAVY_WEIGHT: u32 = 200;
 /// With more helpers than this, handing out a frame would take longer than taking it in.
 const MOST_HELPERS: usize = 7;
+/// The issuer's party may have one thread in this many, even if none is spare.
+const ISSUERS_PART: usize = 6;
 
 /// A party's window, counted from the start of the run, and its place in that window.
 type TaskId = (usize, usize);
@@ -140,12 +142,7 @@ impl Executor<'_, '_> {
             let window = board.window(number);
             let (party, beamed) = (&mut window.tasks[place].party, window.beamed.clone());
             let (span_us, members) = ((window.from_us, party.until_us), std::mem::take(&mut party.members));
-            // Some are left for the next heavy party.
-            let helpers = if party.weight >= HEAVY_WEIGHT {
-                (2 * spare_threads).div_ceil(3).min(members.len() / 2).min(MOST_HELPERS)
-            } else {
-                0
-            };
+            let helpers = if party.weight >= HEAVY_WEIGHT { self.helpers_for(&members, spare_threads) } else { 0 };
             board.busy += 1 + helpers;
             if !board.ready.is_empty() {
                 self.work_ready.notify_one();
@@ -162,6 +159,14 @@ impl Executor<'_, '_> {
                 self.window_closed.notify_one();
             }
         }
+    }
+
+    /// How many threads should help a heavy party.
+    fn helpers_for(&self, members: &[DeviceId], spare_threads: usize) -> usize {
+        // Threads fall idle only once they are waiting for the issuer's party, so that must not wait for spare ones.
+        let claimed = if members[0] == DeviceId::ISSUER { self.threads / ISSUERS_PART } else { 0 };
+        // Some are left for the next heavy party.
+        (2 * spare_threads).div_ceil(3).max(claimed).min(members.len() / 2).min(MOST_HELPERS)
     }
 
     fn run(

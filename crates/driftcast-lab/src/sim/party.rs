@@ -44,7 +44,9 @@ pub struct Hearer<'p, 'a> {
 
 impl Hearer<'_, '_> {
     pub fn run(&mut self) {
-        self.due_us = self.actor.run_ahead(self.span_us);
+        if let Ok(due_us) = self.due_us {
+            self.due_us = self.actor.run_ahead(due_us, self.span_us);
+        }
     }
 }
 
@@ -53,6 +55,7 @@ pub struct Party<'p, 'a> {
     /// In order of number.
     actors: Vec<Member<'p, 'a>>,
     has_issuer: bool,
+    least_latency_us: u64,
     /// In order of id.
     channels: Vec<Channel>,
     listeners: Listeners,
@@ -85,7 +88,19 @@ impl<'p, 'a> Party<'p, 'a> {
         let agenda = Agenda::new(2 * actors.len() + channels.len());
         let (beamed, frame) = Default::default();
         let has_issuer = actors[0].id == DeviceId::ISSUER;
-        let mut party = Self { scenario, actors, has_issuer, channels, listeners, agenda, until_us, beamed, frame };
+        let least_latency_us = actors.iter().map(|actor| actor.least_latency_us()).min().unwrap_or(0);
+        let mut party = Self {
+            scenario,
+            actors,
+            has_issuer,
+            least_latency_us,
+            channels,
+            listeners,
+            agenda,
+            until_us,
+            beamed,
+            frame,
+        };
         for index in 0..party.actors.len() {
             for port in 0..party.actors[index].radios.len() {
                 for seat in 0..party.actors[index].radios[port].seats.len() {
@@ -105,7 +120,7 @@ impl<'p, 'a> Party<'p, 'a> {
         while let (now_us, slot) = self.agenda.first()
             && now_us < self.until_us
         {
-            if let Some(crew) = crew.filter(|_| self.is_arrival(now_us, (now_us, slot))) {
+            if let Some(crew) = crew.filter(|_| slot < count && self.actors[slot].has_arrival(now_us)) {
                 self.fan_out(now_us, crew, &mut hearers)?;
             } else if slot < count {
                 let (roster, id) = (&self.scenario.roster, self.actors[slot].id);
@@ -122,26 +137,23 @@ impl<'p, 'a> Party<'p, 'a> {
         Ok(self.beamed)
     }
 
-    /// Lets the crew run the actors that are first on the agenda and have a frame to take in.
+    /// Lets the crew run all actors that have a frame to take in before anything new can reach them, in whichever channel.
     fn fan_out(
         &mut self,
         now_us: u64,
         crew: &Crew<'_, Hearer<'p, 'a>>,
         hearers: &mut Vec<Hearer<'p, 'a>>,
     ) -> Result<()> {
-        // Hostile devices know at once what the issuer publishes, so nobody may get ahead of it.
-        let last_us = if self.has_issuer { now_us } else { self.until_us - 1 };
-        while let (at_us, slot) = self.agenda.first()
-            && self.is_arrival(now_us, (at_us, slot))
-        {
-            self.agenda.set(slot, NEVER);
-            hearers.push(Hearer {
-                slot,
-                actor: self.actors[slot].lend(),
-                span_us: (now_us, last_us),
-                due_us: Ok(now_us),
-            });
+        let mut last_us = (self.until_us - 1).min(now_us + self.least_latency_us);
+        if self.has_issuer {
+            // Hostile devices know at once what the issuer publishes, so nobody may get ahead of its next step.
+            last_us = last_us.min(self.agenda.get(0)).min(self.actors[0].undisturbed_until_us(now_us));
         }
+        self.agenda.for_each_by(last_us, &mut |due_us, slot| {
+            if let Some(member) = self.actors.get_mut(slot).filter(|actor| actor.has_arrival(last_us)) {
+                hearers.push(Hearer { slot, actor: member.lend(), span_us: (now_us, last_us), due_us: Ok(due_us) });
+            }
+        });
         match &mut hearers[..] {
             [only] => only.run(),
             _ => crew.run(hearers, |hearer| hearer.slot),
@@ -153,11 +165,6 @@ impl<'p, 'a> Party<'p, 'a> {
             self.actors[slot] = actor.into();
         }
         Ok(())
-    }
-
-    /// Whether an alarm is for a frame that reaches an actor at `now_us`, and that it has yet to take in.
-    fn is_arrival(&self, now_us: u64, (at_us, slot): (u64, usize)) -> bool {
-        at_us == now_us && self.actors.get(slot).is_some_and(|actor| actor.has_arrival(now_us))
     }
 
     fn step(&mut self, now_us: u64, index: usize) -> Result<()> {

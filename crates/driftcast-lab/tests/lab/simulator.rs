@@ -78,6 +78,28 @@ fn a_flooded_yard_has_the_same_record_when_its_frames_are_spread_over_threads() 
 }
 
 #[test]
+fn flooded_yards_that_are_wired_to_the_issuer_have_the_same_record_on_many_threads() {
+    for access in [Access::Csma, Access::Turns] {
+        let mut rig = Rig::seeded(6).trucks(22).hostile("t20", Behaviour::Silencer, Some(20));
+        rig = rig.hostile("t21", Behaviour::Replay, Some(20));
+        rig.spec.links.get_mut("v2v").unwrap().access = Some(access);
+        let wire =
+            LinkSpec { rate_bps: 10_000_000, mtu: 1400, latency_ms: 30.0, shared: Some(false), ..LinkSpec::default() };
+        rig.spec.links.insert("wire".into(), wire);
+        for (gate, yard) in [("issuer t0", "t0..t9 t20"), ("issuer t10", "t10..t19 t21")] {
+            rig.begin_meeting("wire", gate, 12.0);
+            rig.begin_meeting("v2v", yard, 12.0);
+        }
+        for class in ["maps", "list", "rules"] {
+            rig.publish(class, 200_000);
+            rig.wait(0.5);
+        }
+        rig.wait(11.0);
+        assert_same(rig.run_with(&Options { threads: 4, ..Options::default() }).events(), rig.run().events());
+    }
+}
+
+#[test]
 fn a_checkpoint_of_text_takes_the_time_of_its_codec() {
     let mut rng = fastrand::Rng::with_seed(1);
     let words: Vec<String> = (0..500).map(|_| (0..rng.usize(2..10)).map(|_| rng.lowercase()).collect()).collect();
