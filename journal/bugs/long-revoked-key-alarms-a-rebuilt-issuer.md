@@ -8,6 +8,6 @@ Script: `long_revoked_key_alarms_rebuilt_issuer`.
   for one that it had forgotten.
 - **Fix.** The trust file lists the epochs that began with a revocation, and an issuer takes them in. The list is not signed. A false entry
   can only make the issuer distrust keys that are replaced already. Ignoring every replaced key would strand classes that it really has forgotten.
-- **Test.** `an_issuer_that_is_rebuilt_from_its_trust_file_...` in the issuer's `tests/thefts.rs`, and the script.
+- **Test.** `an_issuer_that_is_rebuilt_from_its_trust_file_...` in the issuer's `tests/issuer/thefts`, and the script.
 - **Cost.** One more field in `TrustFile`. Earlier programs skip it in the file.
 - **Limit.** A trust file from before the revocation cannot show it. The issuer then reports the class, which is the safe side.

@@ -11,6 +11,6 @@ Script: `other_machine_signs_thiefs_release_again`.
   roots go, so a thief cannot write one ahead. A thief who can still write could add it later, so with a bucket a machine also goes by its
   own notes: it must have made either the decision or each rotation since.
 - **Not enough.** Going by the state's rotations alone, which the bucket gives.
-- **Test.** `a_machine_that_learns_a_root_from_the_fleet_...` in the issuer's `tests/thefts.rs`, and the script.
+- **Test.** `a_machine_that_learns_a_root_from_the_fleet_...` in the issuer's `tests/issuer/thefts`, and the script.
 - **Cost.** Such a conflict stays open, and fails `issuer status`, until the machine that rotated is back or the class is published. A release
   from an outage that a rotation has overtaken waits for one of those two machines, where any with the new keys would do before.

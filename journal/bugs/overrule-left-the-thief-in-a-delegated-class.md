@@ -9,6 +9,6 @@ Script: `overrule_leaves_thief_in_delegated_class`.
 - **Fix.** `revoke --overrule` names every class that the old root delegated, and fails. The delegate's next release under the new root
   replaces the thief's. The issuer cannot sign the delegate's last release above it, since it may have missed a later one.
   The issuer's node also takes a replaced key's release that is above its class's newest, so one that a neighbour shows is a conflict.
-- **Test.** `an_overruling_names_...` and `a_thiefs_release_of_a_delegated_class_...` in the issuer's `tests/thefts.rs`, and the script.
+- **Test.** `an_overruling_names_...` and `a_thiefs_release_of_a_delegated_class_...` in the issuer's `tests/issuer/thefts`, and the script.
 - **Cost.** With a delegate, `revoke --overrule` always exits 1.
 - **Limit.** A truck behind a gateway cannot show the release. It [calls it disputed](thiefs-delegated-bundle-was-current.md).

@@ -7,5 +7,5 @@ Script: `revoke_refused_after_later_publication`.
   thief who kept publishing could hold off the revocation.
 - **Cause.** `propose` failed if a `--trust` named no class's last decision.
 - **Fix.** Such a `--trust` trusts nothing. The keys change, and the class is left disputed.
-- **Test.** `a_publication_after_the_operator_looked_...` in `driftcast-issuer/tests/thefts.rs`.
+- **Test.** `a_publication_after_the_operator_looked_...` in `driftcast-issuer/tests/issuer/thefts`.
 - **Cost.** A mistyped `--trust` now spends an epoch.

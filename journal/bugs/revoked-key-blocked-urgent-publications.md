@@ -9,5 +9,5 @@ Script: `revoked_key_blocks_urgent_publications`.
 - **Fix.** A heard release of a revoked key, or a suspected thief's of a replaced one, is *void*. An urgent publication never gives way to
   one. It is not recorded if a decision under a later root overrules it, or if only a publication can settle its class already. Without
   that, each would make the publication build its bundle again.
-- **Test.** `what_a_replaced_key_goes_on_signing_...` in the issuer's `tests/thefts.rs`.
+- **Test.** `what_a_replaced_key_goes_on_signing_...` in the issuer's `tests/issuer/thefts`.
 - **Cost.** The conflict names the first of the thief's releases, and not the last.

@@ -7,5 +7,5 @@ Script: `revoked_key_stops_delegates_job`.
 - **Cause.** The relay now passes on a replaced key's release that is above all that it has. A delegate knows of no revocation, and took it
   for a colleague's.
 - **Fix.** A delegate ignores such a release, as it did before. It still hears of one that a device keeps against the delegate's later release.
-- **Test.** `what_a_revoked_key_signs_does_not_stop_...` in the issuer's `tests/thefts.rs`, and the script.
+- **Test.** `what_a_revoked_key_signs_does_not_stop_...` in the issuer's `tests/issuer/thefts`, and the script.
 - **Cost.** It ignores the issuer's own release in the same way, if a rotation came before it heard of that.

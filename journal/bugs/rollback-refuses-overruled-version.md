@@ -6,5 +6,5 @@ Script: `rollback_refuses_overruled_version`.
 - **How it showed.** The version was in the log, and its bundle on the shelf, but `rollback` said that it had none.
 - **Cause.** An overruling release takes the place of the one that it signs again. Only lines that were themselves repeats were looked up in the log.
 - **Fix.** Any line of the log finds a kept bundle with its hash.
-- **Test.** `a_version_that_was_overruled_to_...` in `driftcast-issuer/tests/thefts.rs`.
+- **Test.** `a_version_that_was_overruled_to_...` in `driftcast-issuer/tests/issuer/thefts`.
 - **Cost.** None.

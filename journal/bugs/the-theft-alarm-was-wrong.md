@@ -10,5 +10,5 @@ Scripts: `theft_unseen_after_any_restore`, `delegate_in_bucket_hides_theft`, `de
   whether there had ever been a restore.
 - **Fix.** Suspicions are a set of their own in the state, checked against the whole log and the newest root. A key that a rotation made after every restore
   has no excuse. A delegate in the issuer's bucket judges as the issuer does. A delegate notes when it joined, and excuses what is dated before.
-- **Test.** The five tests from `a_key_from_after_a_restore_...` on, in `driftcast-issuer/tests/thefts.rs`.
+- **Test.** The five tests from `a_key_from_after_a_restore_...` on, in `driftcast-issuer/tests/issuer/thefts`.
 - **Cost.** A new field in the state. While a suspicion stands, `issuer status` reads the log's pages.

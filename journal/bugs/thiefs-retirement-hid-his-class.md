@@ -8,5 +8,5 @@ Script: `thiefs_retirement_hides_his_class`.
 - **Cause.** The issuer believed the revoked key's retirement, which the new root voids.
 - **Fix.** `revoke` names such a class and fails, if the issuer has heard a bundle of it. `issuer status` warns of it in any case.
 - **Rejected.** Failing for a name of which only a retirement was heard. The operator would retire each, and use the names up again.
-- **Test.** `a_class_that_the_thief_has_retired_...` in the issuer's `tests/thefts.rs`, and the script.
+- **Test.** `a_class_that_the_thief_has_retired_...` in the issuer's `tests/issuer/thefts`, and the script.
 - **Cost.** Each class that the operator then retires takes one of the 256 names, as one that the thief left live does.

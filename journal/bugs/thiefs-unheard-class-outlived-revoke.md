@@ -9,5 +9,5 @@ Script: `thiefs_unheard_class_outlives_revoke`.
 - **Fix.** The issuer keeps up to 64 such names apart from its classes. `issuer status` warns of them, and `retire` takes them. Once the
   list is full, `retire` takes any name.
 - **Rejected.** Failing `issuer status`. The issuer cannot tell a gateway from the thief, who could then fail it at will.
-- **Test.** `a_thiefs_class_that_a_device_shows_...` in the issuer's `tests/thefts.rs`, and the script.
+- **Test.** `a_thiefs_class_that_a_device_shows_...` in the issuer's `tests/issuer/thefts`, and the script.
 - **Limit.** Only a device that is the issuer's neighbour can show a revoked key's release, since no other node passes one on.

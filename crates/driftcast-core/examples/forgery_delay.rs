@@ -2,8 +2,8 @@
 
 use driftcast_core::node::{LinkConfig, LinkKind};
 
-#[allow(dead_code)]
-#[path = "../tests/core/rig.rs"]
+#[allow(dead_code, unused_imports)]
+#[path = "../tests/core/rig/mod.rs"]
 mod rig;
 
 use rig::{Device, Published, SECOND, Signer, noise, radio};

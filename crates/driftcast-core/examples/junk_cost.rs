@@ -7,8 +7,8 @@ use driftcast_core::capsule::{Capsule, MAX_STATEMENT_BYTES, MAX_SYMBOLS, TRAILER
 use driftcast_core::statement::{Kind, MAX_ENDING_BYTES, ReleaseBody, Signer as Key, SigningKey, Unstamped};
 use driftcast_core::wire;
 
-#[allow(dead_code)]
-#[path = "../tests/core/rig.rs"]
+#[allow(dead_code, unused_imports)]
+#[path = "../tests/core/rig/mod.rs"]
 mod rig;
 
 use rig::{Device, Signer, noise, radio};

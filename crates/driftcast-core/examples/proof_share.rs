@@ -1,7 +1,7 @@
 //! The share of a transfer's symbol frames that proofs and headers take, between two real nodes.
 
-#[allow(dead_code)]
-#[path = "../tests/core/rig.rs"]
+#[allow(dead_code, unused_imports)]
+#[path = "../tests/core/rig/mod.rs"]
 mod rig;
 
 use rig::{Device, Signer, fetch, noise, radio};
