@@ -57,6 +57,11 @@ pub enum IssuerError {
     UnlistedClass(ClassName),
     #[error("{0} would have a panel, and also a key that signs it alone; drop one of them with --remove")]
     BesidePanel(ClassName),
+    #[error(
+        "an earlier program proposed this root, so it would let one key sign the classes that need approvers. Propose it \
+         again with this one"
+    )]
+    DropsPanels,
     #[error("{class} was not published: {cause}")]
     StaleRelease { class: ClassName, cause: &'static str },
     #[error("the root lists no key {0}")]

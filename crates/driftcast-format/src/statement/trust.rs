@@ -143,7 +143,12 @@ impl Trust {
 
     /// Whether the newest root is such a one, and so lets one key sign the classes that had a panel.
     pub fn has_lost_panels(&self) -> bool {
-        self.root().release_keys.iter().any(|it| it.is_delegated() && matches!(self.first_holder(it), Holder::Panel(_)))
+        self.loses_panels_by(self.root())
+    }
+
+    /// The same for a root that is only proposed.
+    pub fn loses_panels_by(&self, root: &RootBody) -> bool {
+        root.release_keys.iter().any(|it| it.is_delegated() && matches!(self.first_holder(it), Holder::Panel(_)))
     }
 
     /// Whether a release still counts under the newest root. One of an older epoch does if every later root lists its

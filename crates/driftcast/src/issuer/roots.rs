@@ -285,6 +285,7 @@ impl SignArgs {
         if proposal.overrules() {
             writeln!(stdout(), "it overrules whatever the old keys signed elsewhere")?;
         }
+        proposal.check_panels()?;
         for (path, key) in self.key.iter().zip(&keys) {
             ensure!(proposal.wants(key)?, "{} is not one of the old or new root keys", keys::shown(path));
         }
@@ -320,6 +321,7 @@ impl AcceptArgs {
         self.reach.with_issuer(|issuer| {
             let (issuer, proposal) = (&self.note.on(issuer), Proposal::read(&RealDisk, &self.proposal)?);
             ensure!(proposal.revokes() || !self.reach.without_store, "only a revocation can do without the store");
+            proposal.check_panels()?;
             accept(&if proposal.revokes() { despite_store(issuer) } else { issuer.clone() }, &proposal, self.unheard)
         })
     }
