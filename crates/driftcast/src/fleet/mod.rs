@@ -41,7 +41,7 @@ pub(crate) struct ReportArgs {
     #[arg(long)]
     json: bool,
 
-    /// Count only this fleet's sources [default: the fleet that most of them are of]
+    /// The issuer's present trust.json, which names the fleet and any release that no source has heard of
     #[arg(long, value_name = "FILE")]
     trust: Option<PathBuf>,
 }
@@ -49,8 +49,8 @@ pub(crate) struct ReportArgs {
 impl Command {
     pub fn run(self) -> Result<ExitCode> {
         let Self::Report(args) = self;
-        let fleet = args.trust.as_deref().map(files::read_trust).transpose()?.map(|trust| trust.fleet().to_string());
-        let report = Report::join(sources::ask_all(&args.from)?, fleet);
+        let trust = args.trust.as_deref().map(files::read_trust_file).transpose()?;
+        let report = Report::join(sources::ask_all(&args.from)?, trust.as_ref());
         report.warnings().for_each(|(from, warning)| eprintln!("! {from} {warning}"));
         ensure!(report.counted_sources() > 0, "no source could be counted, so there is no report");
         if let Some(out) = &args.out {

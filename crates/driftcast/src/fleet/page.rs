@@ -78,7 +78,8 @@ fn panels(report: &Report, release: &ReleaseReport) -> Markup {
             (panel("Passers-by", "recent passes", release.passers.as_ref(), (age_s / FIRST_PART).min(60), age_s))
         }
         p.muted {
-            "Version " (release.version.0) ". A truck with a later version counts as having it."
+            "Version " (release.version.0) ". "
+            @if release.is_left_out { b { (words::LEFT_OUT) } } @else { "A truck with a later version counts as having it." }
             @if late > 0 { " " (late) " of the sources started after it was published, and lack the earlier counts." }
         }
     }

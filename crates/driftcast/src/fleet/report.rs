@@ -2,9 +2,10 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::time::SystemTime;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use driftcast_core::node::{Counts, Coverage, ReleaseCoverage};
+use driftcast_core::statement::{Release, TrustFile};
 use driftcast_core::{ClassName, Version};
 use serde::Serialize;
 
@@ -12,9 +13,10 @@ use super::estimate::Estimate;
 use super::sources::{Answer, MAX_RELEASES};
 use crate::words::span;
 
-const CAVEATS: [&str; 5] = [
+const CAVEATS: [&str; 6] = [
     "Trucks that no source has heard are unknown. They are in no figure here, and are the likeliest to be behind.",
     "The counts are what devices say, unsigned. A liar can skew them either way.",
+    "A release that no source has heard of is shown only if the file given with --trust lists it.",
     "Connected trucks are counted once at each gateway that they use. One that has gone is counted for about five more minutes.",
     "A connected truck counts as having a release once it has received it. If it cannot activate it, that shows within 20 s.",
     "Passers-by are a sample, in which trucks that drive more weigh more. Their ranges allow only for chance.",
@@ -48,6 +50,8 @@ pub struct ReleaseReport {
     pub version: Version,
     pub is_urgent: bool,
     pub is_newest: bool,
+    /// Whether a later release lacks its revocation.
+    pub is_left_out: bool,
     pub issued_unix_s: u64,
     pub age_s: u32,
     pub guests: Option<Estimate>,
@@ -55,12 +59,15 @@ pub struct ReleaseReport {
 }
 
 impl Report {
-    /// Counts the sources of `fleet`, or else of the fleet that has the most. In a tie, the first to be named decides.
-    pub fn join(answers: Vec<Answer>, fleet: Option<String>) -> Self {
+    /// Counts the sources of the trust file's fleet, or else of the one that has the most. In a tie, the first named decides.
+    pub fn join(answers: Vec<Answer>, trust: Option<&TrustFile>) -> Self {
+        let fleet = trust.map(|file| file.trust.fleet().to_string());
         let all = || answers.iter().filter_map(|(_, answer)| answer.as_ref().ok());
         let commonest = || all().rev().max_by_key(|it| all().filter(|other| other.fleet == it.fleet).count());
         let fleet = fleet.or_else(|| Some(commonest()?.fleet.clone())).unwrap_or_default();
-        let counted = Vec::from_iter(all().filter(|it| it.fleet == fleet));
+        let mut counted = Vec::from_iter(all().filter(|it| it.fleet == fleet));
+        let unheard = trust.map(|file| unheard(file, &counted));
+        counted.extend(&unheard);
         let newest = newest_of(counted.iter().flat_map(|source| &source.releases));
         let mut by_release = BTreeMap::<_, Vec<_>>::new();
         for (source, release) in counted.iter().flat_map(|it| it.releases.iter().map(move |release| (*it, release))) {
@@ -134,25 +141,47 @@ impl ReleaseReport {
         // The median keeps one wrong clock from moving the present.
         let mut by_age = Vec::from_iter(parts.iter().map(|(_, release)| *release));
         by_age.sort_by_key(|release| release.age_s);
-        let &ReleaseCoverage { ref class, version, is_urgent, issued_unix_s, age_s, .. } = by_age[by_age.len() / 2];
-        let others = counted.iter().filter_map(|source| inferred_guests(source, class, version)).sum();
+        let release = by_age[by_age.len() / 2];
+        let &ReleaseCoverage { ref class, version, is_urgent, issued_unix_s, age_s, .. } = release;
+        // A source counts a truck with any higher version as having it, which is wrong if one of those leaves it out.
+        let is_left_out = counted.iter().flat_map(|source| &source.releases).any(|it| it.leaves_out(release));
+        let (parts, by_age) = if is_left_out { (&[][..], Vec::new()) } else { (parts, by_age) };
+        let has_counts =
+            |source: &Coverage| source.releases.iter().any(|it| it.reaches(release) && release.reaches(it));
+        let others = counted.iter().filter(|source| is_left_out || !has_counts(source));
+        let others = others.map(|source| inferred_guests(source, release)).sum();
         let (guests, passers) = (Estimate::of_guests(parts, others, age_s), Estimate::of_passers(&by_age, age_s));
-        Self { class: class.clone(), version, is_urgent, is_newest, issued_unix_s, age_s, guests, passers }
+        Self { class: class.clone(), version, is_urgent, is_newest, is_left_out, issued_unix_s, age_s, guests, passers }
     }
 }
 
 /// The guests of a source that has no counts of a release, which must not drop out of its share. If the source has not
 /// heard of it they are behind, since one that had it would have brought it.
-fn inferred_guests(source: &Coverage, class: &ClassName, version: Version) -> Option<Counts> {
-    let Some(next) = source.releases.iter().find(|it| it.version >= version && it.class == *class) else {
-        return Some(Counts { behind: source.guests, ..Counts::default() });
+fn inferred_guests(source: &Coverage, release: &ReleaseCoverage) -> Counts {
+    let later = Vec::from_iter(source.releases.iter().filter(|it| it.reaches(release)));
+    if later.is_empty() {
+        return Counts { behind: source.guests, ..Counts::default() };
+    }
+    let heirs = later.iter().rev().take_while(|it| it.version > release.version && !it.leaves_out(release));
+    let current = heirs.last().and_then(|first| first.guests.last()).map_or(0, |point| point.counts.current);
+    Counts { current, unknown: source.guests.saturating_sub(current), ..Counts::default() }
+}
+
+/// The trust file's releases that have reached no source, as those of one more source, which has no guests. A class that
+/// no source lists may have been retired since the file was saved, unless its release is later than all of theirs.
+fn unheard(file: &TrustFile, counted: &[&Coverage]) -> Coverage {
+    let heard = || counted.iter().flat_map(|source| &source.releases);
+    let is_unheard = |release: &ReleaseCoverage| {
+        heard().all(|it| !it.reaches(release) || it.leaves_out(release))
+            && (heard().any(|it| it.class == release.class) || heard().all(|it| it.version < release.version))
     };
-    let current = next.guests.last().map_or(0, |point| point.counts.current);
-    (next.version > version).then(|| Counts {
-        current,
-        unknown: source.guests.saturating_sub(current),
-        ..Counts::default()
-    })
+    let now_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    let uncounted = |release: &Release| {
+        let release = ReleaseCoverage::new(release);
+        ReleaseCoverage { age_s: now_s.saturating_sub(release.issued_unix_s).try_into().unwrap_or(u32::MAX), ..release }
+    };
+    let releases = file.newest.iter().filter(|it| !it.retires).map(uncounted).filter(is_unheard).collect();
+    Coverage { format: Coverage::FORMAT, fleet: file.trust.fleet().to_string(), counted_s: 0, guests: 0, releases }
 }
 
 fn newest_of<'a>(releases: impl IntoIterator<Item = &'a ReleaseCoverage>) -> BTreeMap<&'a ClassName, Version> {

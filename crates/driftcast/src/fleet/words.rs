@@ -6,6 +6,8 @@ use super::moment::Moment;
 use super::report::{ReleaseReport, Report};
 use crate::words::span;
 
+pub const LEFT_OUT: &str = "A later release was signed without this one's revocation; see `driftcast issuer status`.";
+
 /// It rounds down, so that 99% and 100% are shown only when they are true.
 pub fn percent(share: f64) -> String {
     let tenths = (share * 1_000.0 + 1e-9).floor();
@@ -52,11 +54,12 @@ pub fn summary(report: &Report) -> String {
     for release in report.releases.iter().filter(is_shown) {
         let (urgent, age) = (if release.is_urgent { ", urgent" } else { "" }, span(release.age_s.into()));
         text += &format!("{} {}{urgent}, {age} old\n", release.class, release.version);
+        text.extend(release.is_left_out.then(|| format!("  {LEFT_OUT}\n")));
         for (name, estimate) in [("connected: ", &release.guests), ("passers-by:", &release.passers)] {
             text += &format!("  {name} {}\n", estimate.as_ref().map_or("none counted".into(), line));
         }
     }
-    text + &report.caveats[..2].join("\n") + "\n"
+    text + &report.caveats[..3].join("\n") + "\n"
 }
 
 fn line(estimate: &Estimate) -> String {

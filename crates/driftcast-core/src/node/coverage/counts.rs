@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::statement::ReleaseBody;
 use crate::{ClassName, Version};
 
 /// Passers-by are judged over the last third of a release's age, or this long if that is more.
@@ -39,6 +40,9 @@ pub struct ReleaseCoverage {
     pub version: Version,
     /// Whether it was published as urgent.
     pub is_urgent: bool,
+    /// The latest urgent version that it includes.
+    #[serde(default)]
+    pub urgent: Version,
     /// Its signed time of issue.
     pub issued_unix_s: u64,
     /// The time since then. A release that only repeats another under new keys counts from when it was heard.
@@ -47,6 +51,32 @@ pub struct ReleaseCoverage {
     pub guests: Vec<Point>,
     /// The devices that came within radio range during each step, as they were on arrival.
     pub passers: Vec<Point>,
+}
+
+impl ReleaseCoverage {
+    /// A release of which nothing has been counted yet.
+    pub fn new(release: &ReleaseBody) -> Self {
+        Self {
+            class: release.class.clone(),
+            version: release.version,
+            is_urgent: release.urgent == release.version,
+            urgent: release.urgent,
+            issued_unix_s: release.issued.unix_ms() as u64 / 1_000,
+            age_s: 0,
+            guests: Vec::new(),
+            passers: Vec::new(),
+        }
+    }
+
+    /// Whether it is `other`, or a later release of that class.
+    pub fn reaches(&self, other: &Self) -> bool {
+        self.class == other.class && self.version >= other.version
+    }
+
+    /// Whether it is later than `other` and yet lacks a revocation that `other` has, since they were signed apart.
+    pub fn leaves_out(&self, other: &Self) -> bool {
+        self.reaches(other) && self.urgent < other.urgent
+    }
 }
 
 /// The counts of one *step* of a release's age.

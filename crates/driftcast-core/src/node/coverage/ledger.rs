@@ -53,18 +53,9 @@ impl Entry {
     fn new(release: &Release, serial: u32, heard_at: Uptime, time_ms: Option<i64>) -> Self {
         let issued_ms = release.issued.unix_ms();
         let age_ms = time_ms.filter(|_| release.repeats.is_none()).map_or(0, |time_ms| (time_ms - issued_ms).max(0));
-        let counted = ReleaseCoverage {
-            class: release.class.clone(),
-            version: release.version,
-            is_urgent: release.urgent == release.version,
-            issued_unix_s: issued_ms as u64 / 1_000,
-            age_s: 0,
-            guests: Vec::new(),
-            passers: Vec::new(),
-        };
         let heard_us = (age_ms as u64).saturating_mul(1_000);
         Self {
-            counted,
+            counted: ReleaseCoverage::new(release),
             class: release.class.id(),
             serials: (serial, u32::MAX),
             heard_at,

@@ -84,6 +84,23 @@ fn a_truck_counts_at_each_of_its_gateways_and_a_gateway_that_is_named_twice_coun
     wait_for_guests(&[api_a, api_b, api_a], fleet.publish_with("list", b"two", &["--urgent"]), [2, 0, 0]);
 }
 
+#[test]
+fn a_revocation_that_has_reached_no_source_is_shown_by_the_trust_file() {
+    let (fleet, [issuer_at, at, api]) = (Fleet::new(), [(); 3].map(|()| address()));
+    let (first, issuer) =
+        (fleet.publish_with("list", b"one", &["--urgent"]), fleet.start_issuer(&[udp(issuer_at, &[])]));
+    let _gateway = start(&fleet.device("gateway"), &[udp(at, &[issuer_at])], &["--api", &api.to_string()]);
+    let _truck = start(&fleet.device("truck"), &[udp(address(), &[at])], &[]);
+    wait_for_guests(&[api], first, [1, 0, 0]);
+    issuer.kill();
+    for class in ["list", "new"] {
+        let version = fleet.publish_with(class, b"two", &["--urgent"]);
+        let printed = succeeds(command(&[format!("http://{api}")]).args(["--json", "--trust"]).arg(fleet.trust()));
+        let latest = printed.parse::<Value>().unwrap()["releases"][0].take();
+        assert_eq!([&latest["version"], &latest["guests"]["current"], &latest["guests"]["behind"]], [version, 0, 1]);
+    }
+}
+
 fn point(age_s: u32, current: u32, behind: u32, rejected: u32) -> Value {
     json!({"age_s": age_s, "current": current, "behind": behind, "rejected": rejected, "unknown": 0})
 }
