@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """The contact that revocations need on the beam of `day-real`, for many trucks that have no other link.
 
-beam_day.py [--lab PROGRAM] [--seeds N...] [--hours N] [--trucks N] [--jobs N] [--loss SHARE] [--junk BEHAVIOUR]
+beam_day.py [--lab PROGRAM] [--seeds N...] [--hours N] [--from-hour N] [--trucks N] [--jobs N]
+            [--loss SHARE] [--junk BEHAVIOUR]
 
 The beam serves about 4% of that day's trucks, and they are nearly all of its slowest 1%. So the day's C99 is about the
 C75 that this prints. Each seed publishes what `day-real` does with that seed, and runs in seconds.
@@ -18,9 +19,11 @@ from functools import partial
 from pathlib import Path
 
 import numpy as np
-from cases import Plan, day
+from cases import HOUR, Plan, day
 
 BURST_S = 60
+# A wire brings a truck up to date before it leaves, since late in the day one burst of the beam cannot.
+CATCH_UP_S = 10
 RANKS = [50, 75, 99]
 # A truck of the day that tunes in was last up to date about this long ago.
 MEAN_AWAY_S = 900
@@ -30,7 +33,7 @@ def plan_day(args: argparse.Namespace, seed: int, folder: Path) -> list[float]:
     """Writes the scenario, and returns when each truck comes back to the beam after missing a revocation."""
     plan = Plan("beam-day", folder, seed, 0.05, args.hours)
     day(plan, real=True)
-    plan.tables = [(title, table) for title, table in plan.tables if title in ("[links.sat]", "[[bundles]]")]
+    plan.tables = [(title, table) for title, table in plan.tables if title in ("[links.sat]", "[links.backhaul]", "[[bundles]]")]
     plan.rows = []
     plan.devices("truck", "t", args.trucks, classes=["revocations"])
     plan.meet(0, plan.duration, "sat", "issuer", "beam")
@@ -43,11 +46,11 @@ def plan_day(args: argparse.Namespace, seed: int, folder: Path) -> list[float]:
     revoked_s = [table["at_s"] for _, table in plan.tables if table.get("urgent")]
     returns: list[float] = []
     while len(returns) < args.trucks:
-        left_s = plan.rng.uniform(BURST_S, plan.duration)
+        left_s = plan.rng.uniform(BURST_S + args.from_hour * HOUR, plan.duration)
         back_s = round(left_s + plan.rng.exponential(MEAN_AWAY_S), 2)
         if back_s + BURST_S < plan.duration and any(left_s < at_s < back_s for at_s in revoked_s):
-            for start_s in (left_s - BURST_S, back_s):
-                plan.meet(start_s, BURST_S, "sat", f"t{len(returns)}", "beam")
+            plan.meet(left_s - CATCH_UP_S, CATCH_UP_S, "backhaul", f"issuer t{len(returns)}")
+            plan.meet(back_s, BURST_S, "sat", f"t{len(returns)}", "beam")
             returns.append(back_s)
     plan.write()
     return returns
@@ -57,7 +60,7 @@ def contact_s(args: argparse.Namespace, seed: int) -> list[tuple[int, float]]:
     """For each revocation that a truck has missed: how many it has missed, and its contact when it has that one."""
     with tempfile.TemporaryDirectory() as work:
         returns = plan_day(args, seed, Path(work))
-        command = [args.lab, "sim", f"{work}/scenario.toml", "--out", f"{work}/out", "--no-score"]
+        command = [args.lab, "sim", f"{work}/scenario.toml", "--out", f"{work}/out", "--no-score", "--threads", "1"]
         subprocess.run(command, capture_output=True, check=True)
         events = [json.loads(line) for line in Path(work, "out/events.jsonl").read_text().splitlines()]
     if args.junk and not any(event.get("hostile_frames") for event in events):
@@ -87,6 +90,7 @@ def main() -> None:
     parser.add_argument("--lab", default="target/release/driftcast-lab")
     parser.add_argument("--seeds", type=int, nargs="+", default=list(range(1, 9)))
     parser.add_argument("--hours", type=float, default=3)
+    parser.add_argument("--from-hour", type=float, default=0, help="count only the revocations after this hour")
     parser.add_argument("--trucks", type=int, default=500)
     parser.add_argument("--jobs", type=int, default=4, help="how many seeds run at once")
     parser.add_argument("--loss", type=float, help="the share of frames lost, in place of the day's")
