@@ -48,8 +48,22 @@ impl<'a> Makings<'a> {
 
     /// The frame that alone brings the release to a device with the version before, if it fits in `mtu`.
     pub fn frame(&self, mtu: usize) -> Option<Vec<u8>> {
-        let (lacked, mut frame) = (self.lacks[0], Vec::new());
-        let statement = self.statement(lacked)?;
+        self.frame_of(self.lacks[0], mtu)
+    }
+
+    /// The same, but it also serves as many of the recent versions before that as `mtu` allows.
+    pub fn wide_frame(&self, mtu: usize) -> Option<Vec<u8>> {
+        self.typical().iter().rev().filter(|lacked| **lacked < mtu).find_map(|lacked| self.frame_of(*lacked, mtu))
+    }
+
+    /// What devices lack that have had a version in the last half hour, or the one before this.
+    fn typical(&self) -> &[usize] {
+        let recent = self.lacks.iter().take_while(|lacked| Some(**lacked as u64) <= self.release.recent_bytes);
+        &self.lacks[..recent.count().max(1)]
+    }
+
+    fn frame_of(&self, lacked: usize, mtu: usize) -> Option<Vec<u8>> {
+        let (statement, mut frame) = (self.statement(lacked)?, Vec::new());
         self.capsule(lacked, &statement, lacked + statement.len() + TRAILER_BYTES)?.write_shard(&mut frame, 0, &[]);
         (frame.len() <= mtu).then_some(frame)
     }
@@ -59,11 +73,10 @@ impl<'a> Makings<'a> {
     pub fn coded(&self, mtu: usize, overhead: usize, names: usize) -> Option<(Capsule, usize)> {
         let header = capsule::part_bytes(mtu, names) - mtu;
         let room = mtu.checked_sub(header)?.clamp(1, MAX_SYMBOL_BYTES);
-        let recent = self.release.recent_bytes.unwrap_or(0).max(self.lacks[0] as u64);
         self.lacks.iter().rev().find_map(|&reach| {
             let statement = self.statement(reach)?;
             let need = |lacked: &usize| lacked + statement.len() + TRAILER_BYTES;
-            let typical = self.lacks.iter().filter(|lacked| **lacked as u64 <= recent.min(reach as u64));
+            let typical = self.typical().iter().filter(|lacked| **lacked <= reach).take(crate::kn!("CUT", 99) as usize);
             let needs: Vec<_> = typical.map(need).collect();
             let size =
                 symbol_size(&needs, room, header + overhead).filter(|size| need(&reach) <= size * MAX_SYMBOLS)?;

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use super::capsules::Base;
 use super::catalog::Class;
 use super::chains::Chains;
-use super::link::{Arrival, Link, Traffic, is_pressing};
+use super::link::{Arrival, Link, LinkKind, Traffic, is_pressing};
 use super::partial::InsertResult;
 use super::state::State;
 use crate::capsule::Shard;
@@ -72,7 +72,8 @@ fn take_shards(state: &mut State, link: &mut Link, clocks: Now, shards: &[Shard<
     };
     for (place, piece) in statement.pieces().iter().enumerate() {
         let part = if place == 0 { Part::Head(piece) } else { Part::Piece(piece) };
-        if take_piece(state, link, clocks.uptime, &part).is_ok() {
+        // On a shared link a capsule must not pass for an answer, since some of those who asked cannot open it.
+        if take_piece(state, link, clocks.uptime, &part).is_ok() && link.kind() != LinkKind::Shared {
             link.hear(state.for_links(), clocks.uptime, &part);
         }
     }

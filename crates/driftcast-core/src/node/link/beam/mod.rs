@@ -13,7 +13,6 @@ mod lane;
 mod plain;
 mod rotation;
 mod schedule;
-mod shards;
 mod shares;
 mod takeover;
 mod turns;

@@ -104,6 +104,7 @@ impl Adverts {
         }
         // The deadline is for the whole inventory.
         let (pages, whole) = (advert::pages(view.catalog, timers.timing.config.mtu), limits(timers));
+        let whole = if crate::kn!("DEADA", 0) > 0.0 { Limits { max_floor_us: whole.max_floor_us.min(crate::kn!("DEADA", 0) as u64 * timers.pressing.floor_us), ..whole } } else { whole };
         let limits = Limits { floor_us: whole.floor_us / pages, max_floor_us: whole.max_floor_us / pages, ..whole };
         if self.timer.suppress(now, limits) {
             self.pages.pass();
@@ -131,6 +132,10 @@ impl Adverts {
     /// Sends an advert now, for a passer-by that this device cannot hear above the traffic.
     pub fn show(&mut self) {
         self.is_shown = true;
+    }
+
+    pub fn is_shown(&self) -> bool {
+        self.is_shown && !self.is_beaconing()
     }
 
     /// Sends another advert now, alone or in company.
