@@ -87,6 +87,3 @@ pub use driftcast_base::{
 use driftcast_base::{cancel, encoding, hash, memo};
 pub use driftcast_format::{capsule, parcel, payload, statement, storage, wire};
 pub use driftcast_patch::{self as patch, log};
-
-#[macro_export] #[doc(hidden)] //KNOB
-macro_rules! kn { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d as f64, |v| v.parse().unwrap())); *V }}; } //KNOB

@@ -76,7 +76,7 @@ impl<'a> Makings<'a> {
         self.lacks.iter().rev().find_map(|&reach| {
             let statement = self.statement(reach)?;
             let need = |lacked: &usize| lacked + statement.len() + TRAILER_BYTES;
-            let typical = self.typical().iter().filter(|lacked| **lacked <= reach).take(crate::kn!("CUT", 99) as usize);
+            let typical = self.typical().iter().filter(|lacked| **lacked <= reach);
             let needs: Vec<_> = typical.map(need).collect();
             let size =
                 symbol_size(&needs, room, header + overhead).filter(|size| need(&reach) <= size * MAX_SYMBOLS)?;

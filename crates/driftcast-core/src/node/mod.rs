@@ -104,7 +104,7 @@ impl Node {
             LinkId(self.links.len() as u32 - 1)
         });
         self.state.mints.commons.wires += usize::from(config.kind == LinkKind::Wire);
-        self.listeners.extend((config.kind == LinkKind::ReceiveOnly || (config.kind == LinkKind::Shared && crate::kn!("HOLD", 0) > 0.0)).then(|| (id, Listener::default())));
+        self.listeners.extend((config.kind == LinkKind::ReceiveOnly).then(|| (id, Listener::default())));
         let link = self.links[id.0 as usize].insert(Link::new(id, config, self.state.rng.u64(..), now.uptime));
         link.on_change(self.state.for_links(), now.uptime, &News::default());
         link.fountain_shape().into_iter().for_each(|shape| self.state.note_beam(now.uptime, shape));

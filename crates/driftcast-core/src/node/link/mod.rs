@@ -19,7 +19,6 @@ mod proofs;
 mod radio;
 mod requests;
 mod serve;
-mod shards;
 mod silence;
 mod source;
 mod statements;
@@ -244,7 +243,6 @@ impl Link {
             _ if is_answered => {}
             (Driver::Shared(shared), Part::Branch { tag, branch }) => shared.hear_branch(now, *tag, branch),
             (Driver::Shared(shared), Part::Label(label)) => shared.hear_label(*label),
-            (Driver::Shared(shared), Part::Shard(_)) => shared.hear_shard(),
             (Driver::Shared(shared), Part::Head(head)) => shared.hear_piece(now, true, head),
             (Driver::Shared(shared), Part::Piece(piece)) => shared.hear_piece(now, false, piece),
             (Driver::Shared(shared), Part::Advert(advert)) => {

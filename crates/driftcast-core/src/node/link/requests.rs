@@ -301,7 +301,7 @@ impl Requests {
         if let Some(place) = flowing.filter(|_| others.is_some()) {
             let has_room = self.transfers[&payloads[place].0.id].choice.wants_more();
             let lesser = payloads.split_off(place + 1);
-            payloads.extend(lesser.into_iter().filter(|(wanted, _)| wanted.urgent && has_room && (crate::kn!("LESS", 0) == 0.0 || view.rank(wanted.id) < usize::MAX)));
+            payloads.extend(lesser.into_iter().filter(|(wanted, _)| wanted.urgent && has_room));
         }
         let (mut leading, mut first_turn) = (flowing, None);
         if is_billed && self.seems_to_withhold(now, timing) {

@@ -501,7 +501,7 @@ impl Stream {
         let before = self.supply.owed().clone();
         // A short answer would be over before its proofs' upper nodes came round again.
         let owed_bytes = self.supply.owed_symbols() * u64::from(self.spec.symbol_size);
-        if owed_bytes <= timing.short_bytes() && !(crate::kn!("ANCH", 0) > 0.0 && self.supply.proofs().uses_anchors()) && self.sent_frames % ANCHOR_FRAMES == ANCHOR_FRAMES - 1 {
+        if owed_bytes <= timing.short_bytes() && self.sent_frames % ANCHOR_FRAMES == ANCHOR_FRAMES - 1 {
             self.supply.proofs().restart();
         }
         self.sent_frames += 1;

@@ -53,9 +53,7 @@ impl Owed {
     /// unless this device is the source.
     fn limits(&self, timers: &Timers) -> Limits {
         Limits {
-            max_floor_us: if !timers.is_source && self.is_pressing && crate::kn!("DEAD", 0) == 2.0 {
-                (u64::from(timers.others()) * timers.timing.beacon_us / 2).max(timers.pressing.max_floor_us).min(timers.routine.max_floor_us)
-            } else if !timers.is_source && !(self.is_pressing && crate::kn!("DEAD", 0) > 0.0) {
+            max_floor_us: if !timers.is_source {
                 timers.routine.max_floor_us
             } else {
                 timers.limits(self.is_pressing).max_floor_us
@@ -255,7 +253,7 @@ impl Statements {
             (is_head || owed.overheard > 0) && owed.statement.pieces().get(place).is_some_and(|own| own == piece)
         };
         // Where the link is quiet, an urgent answer is given anyway, since the asker may be out of the neighbour's reach.
-        let is_suppressible = |owed: &&mut Owed| !(owed.is_pressing && (timers.is_quiet || (crate::kn!("NOSUP", 0) > 0.0 && timers.is_lone_source() && owed.aired_at.is_some() && owed.pushes > REPEATS / 2)));
+        let is_suppressible = |owed: &&mut Owed| !(owed.is_pressing && timers.is_quiet);
         let Some(owed) = self.owed.iter_mut().find(is_next).filter(is_suppressible) else { return };
         owed.overheard = if is_head { 1 } else { owed.overheard + 1 };
         let left = owed.statement.pieces().len() - owed.overheard;

@@ -88,19 +88,6 @@ impl<'a> View<'a> {
         newest.filter_map(|release| release.payloads().position(|spec| spec.id == id)).min().unwrap_or(usize::MAX)
     }
 
-    /// Whether the payload is the start of a newest release's stream, which is whole here and at most `most_bytes` longer.
-    pub fn is_outgrown(&self, id: PayloadId, most_bytes: u64) -> bool {
-        self.catalog.classes.values().any(|class| {
-            let Some(newest) = class.newest.as_ref() else { return false };
-            let Some(longer) = newest.segments.last().filter(|it| it.id != id && self.is_whole(it.id)) else { return false };
-            class.known_releases().any(|former| {
-                let own = former.segments.last().filter(|own| own.id == id);
-                let more_bytes = own.and_then(|_| Some(newest.log_len() - newest.offset_of(former.tip())?));
-                own.zip(more_bytes).is_some_and(|(own, more)| own.len + more == longer.len && more <= most_bytes)
-            })
-        })
-    }
-
     /// The release's urgent version, once what its holders would need next is whole here.
     pub fn deliverable_urgent(&self, statement: &Statement) -> Version {
         let release = self.releases().find(|release| release.statement() == statement);

@@ -2,6 +2,7 @@
 
 mod air;
 mod crowds;
+mod edges;
 mod queues;
 
 use driftcast_core::node::{LinkConfig, Path};

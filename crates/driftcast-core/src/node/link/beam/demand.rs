@@ -2,7 +2,7 @@
 
 use super::checkpoints;
 use super::item::{Item, Sent};
-use crate::node::link::shards::Offer;
+use super::shards::Offer;
 use super::shares::{self, Group, Lack, Need};
 use super::urgency::{HOUR_S, URGENT_S, Urgency};
 use crate::Version;

@@ -1,7 +1,7 @@
 //! One entry of a beam's schedule, and the airtime that its listeners need.
 
 use super::cycle;
-use crate::node::link::shards::Offer;
+use super::shards::Offer;
 use super::shares::{Group, Need};
 use crate::Version;
 use crate::node::link::{LinkConfig, Traffic};

@@ -7,7 +7,7 @@ use fastrand::Rng;
 use super::fountain::FountainLane;
 use super::item::Item;
 use super::plain::Plain;
-use crate::node::link::shards::Shards;
+use super::shards::Shards;
 use crate::node::Counters;
 use crate::node::link::{Effects, LinkConfig, LinkId, View};
 use crate::payload::{PayloadId, Subtree};

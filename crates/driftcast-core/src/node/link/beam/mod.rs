@@ -13,6 +13,7 @@ mod lane;
 mod plain;
 mod rotation;
 mod schedule;
+mod shards;
 mod shares;
 mod takeover;
 mod turns;

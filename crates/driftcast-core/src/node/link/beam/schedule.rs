@@ -2,7 +2,7 @@
 
 use super::demand::{self, Demand, Terms};
 use super::item::Item;
-use crate::node::link::shards::Offer;
+use super::shards::Offer;
 use super::shares::{self, Lack, Need};
 use super::takeover;
 use crate::node::link::{LinkConfig, Traffic, View};
@@ -67,7 +67,7 @@ fn capsule(
     let is_newest_payload = release.payloads().next() == plain.payload.as_ref();
     let offer = is_newest_payload.then(|| Offer::of(view, release, config))??;
     let is_short = offer.reach_bytes() < release.log_len();
-    let most_part = if is_short { crate::kn!("SCP", SHORT_CAPSULE_PART) } else { 1.0 };
+    let most_part = if is_short { SHORT_CAPSULE_PART } else { 1.0 };
     let share = (most_part * plain.share).min(plain.share - floor.max(need.floor()));
     let reaches = offer.reach_bytes() >= need.group.bytes * if is_short { CAPSULE_NEEDS } else { 1 };
     // Newcomers would take several times as long, and the others gain under a second.

@@ -152,7 +152,7 @@ pub fn shares(needs: &[Need], floors: &[f64], most_urgent: f64) -> Vec<f64> {
     let (revocations, others): (Vec<&Need>, Vec<_>) = needs.iter().partition(|need| need.lacks(Lack::Revocation));
     let had: f64 = revocations.iter().map(|need| need.group.weight * floors[need.item]).sum();
     let left = |shares: &[f64]| 1.0 - LEAST_LEFT - total(shares);
-    pour(left(&shares).min(crate::kn!("CHG", CHANGES_PART) * (left(&shares) + had)), changes.map(quicken), &mut shares);
+    pour(left(&shares).min(CHANGES_PART * (left(&shares) + had)), changes.map(quicken), &mut shares);
 
     let rest = left(&shares).min(most_urgent - had).max(LEAST_LEFT / 2.0);
     pour(rest, revocations.into_iter().map(Need::vessel), &mut shares);

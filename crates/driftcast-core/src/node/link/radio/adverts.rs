@@ -104,7 +104,6 @@ impl Adverts {
         }
         // The deadline is for the whole inventory.
         let (pages, whole) = (advert::pages(view.catalog, timers.timing.config.mtu), limits(timers));
-        let whole = if crate::kn!("DEADA", 0) > 0.0 { Limits { max_floor_us: whole.max_floor_us.min(crate::kn!("DEADA", 0) as u64 * timers.pressing.floor_us), ..whole } } else { whole };
         let limits = Limits { floor_us: whole.floor_us / pages, max_floor_us: whole.max_floor_us / pages, ..whole };
         if self.timer.suppress(now, limits) {
             self.pages.pass();
@@ -134,6 +133,7 @@ impl Adverts {
         self.is_shown = true;
     }
 
+    /// Whether the next advert is one that [`Self::show`] has called for.
     pub fn is_shown(&self) -> bool {
         self.is_shown && !self.is_beaconing()
     }

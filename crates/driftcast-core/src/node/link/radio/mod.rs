@@ -20,7 +20,6 @@ use fastrand::Rng;
 use self::adverts::Adverts;
 use self::answers::Answers;
 use self::asker::Asker;
-use self::capsules::Salvo;
 use self::governor::{Governor, Talk};
 use self::meter::Radio;
 use self::serving::gate;
@@ -45,7 +44,6 @@ pub struct Shared {
     pub adverts: Adverts,
     answers: Answers,
     asker: Asker,
-    salvo: Salvo,
     radio: Radio,
     governor: Governor,
     config: LinkConfig,
@@ -84,7 +82,6 @@ impl Shared {
             asker: Asker::new(now, &mut rng),
             adverts: Adverts::new(now, &mut rng),
             answers: Answers::default(),
-            salvo: Salvo::Idle,
             timers: Timers::new(Timing::new(config, Path::default()), rng),
             radio: Radio::new(config),
             governor: Governor::default(),
@@ -157,10 +154,6 @@ impl Shared {
         self.frame = Frame { len, ..Frame::default() };
     }
 
-    pub fn hear_shard(&mut self) {
-        self.salvo.overhear();
-    }
-
     pub fn hear_label(&mut self, label: u8) {
         self.frame.label = Some(label);
         self.timers.labels_heard |= 1 << label;
@@ -206,12 +199,6 @@ impl Shared {
         let as_of = now.earlier_by(2 * timing.slot_us);
         let mut lacked = Vec::new();
         advert::lacked(cx.view, heard, |statement| lacked.push(statement));
-        if crate::kn!("OLD", 0) > 0.0 && self.asker.is_receiving() {
-            lacked.retain(|it| it.head().kind != Kind::Release || cx.view.catalog.classes.values().any(|c| c.newest_version() == it.head().version));
-        }
-        if crate::kn!("HB", 0) > 0.0 && (self.asker.waits().is_some_and(|it| it.0 == Priority::Urgent) || self.outbox.streams.all.iter().any(|it| it.priority == Priority::Urgent && it.lapses_at > now + timing.patience_us() * 3 / 4)) {
-            lacked.retain(|it| advert::is_pressing_for(heard, &it.head()));
-        }
         let holds_back = cx.allowance.upkeep_bytes.is_some();
         if holds_back {
             self.answers.ration(cx, &timing, heard, &mut lacked);
@@ -248,15 +235,7 @@ impl Shared {
     pub fn on_change(&mut self, cx: &mut Context<'_>, news: &News) {
         let now = cx.now;
         self.outbox.streams.on_change(cx, &self.timers.timing);
-        if crate::kn!("SUP2", 1) > 0.0 && news.changes_inventory() | (crate::kn!("SUP2", 1) == 1.0) {
-            let short_bytes = 4 * self.timers.timing.short_bytes();
-            self.outbox.streams.all.retain(|stream| !cx.view.is_outgrown(stream.spec.id, short_bytes));
-        }
         self.asker.on_change(cx, &mut self.timers);
-        if self.adverts.is_in_company(now) && news.link != Some(self.outbox.streams.link()) {
-            self.salvo.hear_news(cx.view, news);
-        }
-        self.salvo.start_if_ready(cx, &mut self.timers);
         if !self.adverts.is_in_company(now) || !news.changes_inventory() {
             return;
         }
@@ -267,9 +246,6 @@ impl Shared {
         self.timers.backoff.reset();
         let is_pressing = |statement: &Statement| advert::is_pressing(&statement.head());
         self.adverts.announce(now, news.statements.iter().any(is_pressing), &mut self.timers);
-        if is_source && crate::kn!("FORGIVE", 1) > 0.0 && news.statements.iter().any(is_pressing) {
-            self.governor.chatter.forgive();
-        }
         let times = if is_source { REPEATS } else { (2..=LINE_NEIGHBOURS).contains(&self.timers.others()).into() };
         let is_pushed =
             |statement: &Statement| is_pressing(statement) || (is_source && statement.head().kind == Kind::Release);
@@ -302,7 +278,7 @@ impl Shared {
     pub fn send_at(&self, allowance: Allowance) -> Option<Uptime> {
         let gate = gate(&self.governor, &self.timers, self.seen_at);
         let outbox_at = self.outbox.send_at(&self.timers.timing, allowance, gate);
-        self.report_at(allowance).into_iter().chain([outbox_at, self.salvo.due_at()]).flatten().min()
+        self.report_at(allowance).into_iter().chain([outbox_at]).flatten().min()
     }
 
     /// When to be polled, even with nothing to send.
@@ -348,15 +324,15 @@ impl Shared {
         self.make_room_for_answer(now);
         let [is_advert, has_requests] = self.report_at(cx.allowance).map(|at| at.is_some_and(|at| at <= now));
         let (timing, gate) = (self.timers.timing, gate(&self.governor, &self.timers, now));
-        let is_salvo = self.salvo.write(cx, out);
-        let next = if is_salvo { Next::Nothing } else { self.outbox.poll(cx, &mut self.timers, is_advert || has_requests, gate, out) };
-        if matches!(next, Next::Statements(Traffic::Urgent)) && crate::kn!("ANS", 1) > 0.0 {
-            capsules::add_to_answer(cx, timing.config.mtu, out);
-        }
+        let next = self.outbox.poll(cx, &mut self.timers, is_advert || has_requests, gate, out);
         let (traffic, charge) = match next {
-            Next::Nothing if is_salvo => (Traffic::Urgent, Charge::Symbols),
             Next::Nothing => return Traffic::Ordinary,
-            Next::Statements(traffic) => (traffic, Charge::Chatter(Talk::Answer)),
+            Next::Statements(traffic) => {
+                if traffic == Traffic::Urgent {
+                    capsules::add_to_answer(cx, timing.config.mtu, out);
+                }
+                (traffic, Charge::Chatter(Talk::Answer))
+            }
             Next::Report => (self.write_report(cx, is_advert, detail, out), Charge::Chatter(Talk::Question)),
             Next::Symbols { traffic, place, offer } => (traffic, self.count_own_symbols(now, place, offer, out.len())),
         };
@@ -395,10 +371,10 @@ impl Shared {
         let is_shown = is_advert && self.adverts.is_shown();
         self.adverts.write(now, cx.view, is_advert || self.asker.is_retrying(now), detail, &mut self.timers, out);
         let traffic = self.asker.write(cx, &mut self.timers, self.adverts.is_in_company(now), out);
-        self.outbox.charge_report(cx, &timing, out.len());
-        if is_shown && crate::kn!("SHOW", 1) > 0.0 {
+        if is_shown {
             capsules::add_to_advert(cx, timing.config.mtu, out);
         }
+        self.outbox.charge_report(cx, &timing, out.len());
         traffic
     }
 }

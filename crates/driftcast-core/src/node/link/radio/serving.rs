@@ -29,9 +29,6 @@ impl Shared {
         let (now, timing) = (cx.now, self.timers.timing);
         let Some(holding) = cx.view.tagged(request.tag) else { return false };
         let (spec, partial) = (&holding.spec, holding.partial());
-        if crate::kn!("SUP", 0) > 0.0 && cx.view.is_outgrown(spec.id, 4 * timing.short_bytes()) {
-            return false;
-        }
         let known = self.outbox.streams.all.iter().find(|stream| stream.spec.id == spec.id);
         let is_chosen = known.and_then(|stream| stream.tenure.as_ref()).is_some_and(|it| it.is_chosen_by(request));
         // A partial holder has little that is new, so it volunteers only in a small and quiet group, to one who has no sender at all.
@@ -197,7 +194,6 @@ pub(super) fn gate<'a>(governor: &'a Governor, timers: &Timers, now: Uptime) -> 
     let repeat_at = timers.backoff.opens_at(Talk::Answer);
     move |load: Load<'_>| match load {
         Load::Statements { pressing } => answer_at(pressing).max(repeat_at),
-        Load::Offer(stream) if crate::kn!("OFFER", 1) > 0.0 && is_source && stream.priority == Priority::Urgent && !stream.is_worn_on_air && !stream.tenure.iter().any(Tenure::is_unheeded) => Uptime(0),
         Load::Offer(stream) => {
             // An overdue offer goes with the urgent ones, which would otherwise take every turn.
             let is_overdue = stream.tenure.iter().any(|tenure| tenure.offer() == Offer::Overdue);

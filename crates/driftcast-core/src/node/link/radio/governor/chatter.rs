@@ -184,13 +184,6 @@ impl Chatter {
             .map(|turns| now + ((airtime_us as f64 * (turns - 1.0)) as u64).min(LONGEST_GAP_US));
     }
 
-    pub fn forgive(&mut self) {
-        self.paid_at[Talk::Answer as usize] = Uptime(0);
-        if crate::kn!("FORGIVE", 1) > 1.0 {
-            self.drained_at[0] = Uptime(0);
-        }
-    }
-
     pub fn symbols_at(&self, is_preferred: bool) -> Uptime {
         self.symbols_paid_at[usize::from(is_preferred)]
     }

@@ -164,7 +164,7 @@ impl Governor {
         let (account, config) = (&mut self.accounts[place], &timing.config);
         let worn_bytes = (WORN_REPEATS * held_bytes).max(WORN_FRAMES * config.mtu as u64);
         (account.airtime_us, account.worn_us) =
-            (config.airtime_us(len as usize), config.airtime_us(worn_bytes as usize).max(LEAST_WORN_US).max((crate::kn!("WEAR", 0) * timing.patience_us() as f64) as u64));
+            (config.airtime_us(len as usize), config.airtime_us(worn_bytes as usize).max(LEAST_WORN_US));
         account.rest(now, timing);
         account.is_worn()
     }

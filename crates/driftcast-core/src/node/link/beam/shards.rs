@@ -5,7 +5,7 @@ use fastrand::Rng;
 use crate::capsule::{self, Capsule, Name};
 use crate::node::Counters;
 use crate::node::capsules::Makings;
-use super::{LinkConfig, View};
+use crate::node::link::{LinkConfig, View};
 use crate::statement::Release;
 
 /// Under junk, a listener needs its shards in one chain. With one name in each, any loss breaks that, which costs little
@@ -18,8 +18,6 @@ pub struct Offer {
     capsule: Capsule,
     /// How many earlier shards each one names.
     names: usize,
-    /// How many shards bring the last step.
-    pub least_shards: usize,
     /// How much of the payload's end is in the statement.
     tail_bytes: u64,
 }
@@ -30,8 +28,7 @@ impl Offer {
         let makings = Makings::of(view.catalog, view.holdings, release)?;
         let coded = |names| makings.coded(config.mtu, config.frame_overhead, names);
         let names = if coded(1)?.1 <= SHORT_CHAIN { 1 } else { 2 };
-        let (capsule, least_shards) = coded(names)?;
-        Some(Self { capsule, names, least_shards, tail_bytes: release.tail.len() as u64 })
+        Some(Self { capsule: coded(names)?.0, names, tail_bytes: release.tail.len() as u64 })
     }
 
     /// The most that a listener may lack of the end of the release's newest payload.

@@ -1,0 +1,64 @@
+//! A neighbour that a holder hears seldom or never, as at the edge of a yard.
+
+use driftcast_core::wire::{self, Part};
+
+use super::{holding, on_each_seed};
+use crate::rig::*;
+
+/// A list, and a revocation that adds about 400 bytes to it.
+fn lists(signer: &mut Signer) -> [Published; 2] {
+    [signer.whole("revocations", &noise(0, 30_000), false), signer.step("revocations", &noise(0, 30_390), true)]
+}
+
+/// What a device sends in so many milliseconds, if each frame takes four.
+fn frames(device: &mut Device, millis: u64) -> Vec<Vec<u8>> {
+    let next = |_| {
+        device.pass(4000);
+        device.speak()
+    };
+    (0..millis / 4).filter_map(next).collect()
+}
+
+fn has_head(frame: &[u8]) -> bool {
+    wire::parts(frame).any(|part| matches!(part, Part::Head(_)))
+}
+
+#[test]
+fn a_busy_holder_brings_a_revocation_to_a_truck_that_it_never_hears() {
+    let mut signer = Signer::new(1400, 4);
+    let (maps, [old, new]) = (signer.whole("maps", &noise(1, 1_000_000), false), lists(&mut signer));
+    let mut request = Vec::new();
+    insistent_request(&maps.release.checkpoint.payload, 500, false).write(&mut request);
+    on_each_seed(|seed| {
+        let mut holder = holding(&signer, seed, radio(1400), [&maps, &new]);
+        let mut truck = holding(&signer, seed + 1, radio(1400), [&maps, &old]);
+        for _ in 0..4 {
+            holder.hear(&request);
+            frames(&mut holder, 500).iter().for_each(|frame| truck.hear(frame));
+        }
+        assert!(truck.has(&new));
+    });
+}
+
+#[test]
+fn one_frame_of_an_answer_brings_the_whole_revocation() {
+    let mut signer = Signer::new(1400, 4);
+    let [old, new] = lists(&mut signer);
+    let (mut holder, mut truck) = (holding(&signer, 1, radio(1400), [&new]), holding(&signer, 2, radio(1400), [&old]));
+    holder.hear(&frames(&mut truck, 500)[0]);
+    truck.hear(frames(&mut holder, 500).iter().find(|frame| has_head(frame)).unwrap());
+    assert!(truck.has(&new));
+}
+
+#[test]
+fn a_capsule_does_not_stand_for_the_answer_that_an_earlier_program_needs() {
+    let mut signer = Signer::new(1400, 4);
+    let [old, new] = lists(&mut signer);
+    let advert = |held| frames(&mut holding(&signer, 2, radio(1400), [held]), 500).remove(0);
+    let (mut holder, current) = (holding(&signer, 1, radio(1400), [&new]), advert(&new));
+    // Answers are suppressed only on a link that is not quiet.
+    (0..30).for_each(|_| holder.hear(&current));
+    holder.hear(&advert(&old));
+    holder.hear(&holder.node.capsule_frame(&new.release, 1400).unwrap());
+    assert!(frames(&mut holder, 1500).iter().any(|frame| has_head(frame)));
+}
