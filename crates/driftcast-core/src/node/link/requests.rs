@@ -37,7 +37,7 @@ const HOPEFUL_TRIES: u8 = 7;
 const URGENT_TURNS: u64 = 4;
 const OFFERED_TURNS: u64 = 16;
 /// The way to the newest release goes first if it is at most this many short answers.
-const SHORT_WAYS: u64 = 4;
+pub const SHORT_WAYS: u64 = 4;
 /// The share of symbols that is taken to be lost until it has been measured.
 const ASSUMED_LOSS: f64 = 0.2;
 

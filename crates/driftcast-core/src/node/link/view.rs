@@ -88,6 +88,18 @@ impl<'a> View<'a> {
         newest.filter_map(|release| release.payloads().position(|spec| spec.id == id)).min().unwrap_or(usize::MAX)
     }
 
+    /// If the payload is the start of a newest release's stream that is whole here: how many bytes that adds.
+    pub fn outgrown_by(&self, id: PayloadId) -> Option<u64> {
+        self.catalog.classes.values().find_map(|class| {
+            let newest = class.newest.as_ref()?;
+            let longer = newest.segments.last().filter(|it| it.id != id && self.is_whole(it.id))?;
+            class.known_releases().find_map(|former| {
+                let own = former.segments.last().filter(|own| own.id == id)?;
+                Some(newest.log_len() - newest.offset_of(former.tip())?).filter(|added| own.len + added == longer.len)
+            })
+        })
+    }
+
     /// The release's urgent version, once what its holders would need next is whole here.
     pub fn deliverable_urgent(&self, statement: &Statement) -> Version {
         let release = self.releases().find(|release| release.statement() == statement);

@@ -234,6 +234,7 @@ impl Shared {
     /// Reacts to a change in what the device knows, holds or wants.
     pub fn on_change(&mut self, cx: &mut Context<'_>, news: &News) {
         let now = cx.now;
+        self.end_outgrown_streams(cx);
         self.outbox.streams.on_change(cx, &self.timers.timing);
         self.asker.on_change(cx, &mut self.timers);
         if !self.adverts.is_in_company(now) || !news.changes_inventory() {
@@ -357,8 +358,10 @@ impl Shared {
         }
         let (is_urgent, is_source) = (stream.priority == Priority::Urgent, self.timers.is_lone_source());
         match offer {
-            // The floor has let it through. If it added to the debt of answers, a long probe would keep statements out.
-            Offer::Overdue if self.governor.chatter.opens_at(Talk::Answer, is_urgent, is_source) > now => {
+            // It has passed as symbols do. If such frames added to the debt of answers, they would keep statements out.
+            Offer::First | Offer::Overdue
+                if self.governor.chatter.opens_at(Talk::Answer, is_urgent, is_source) > now =>
+            {
                 Charge::Symbols
             }
             Offer::First | Offer::Overdue => Charge::Chatter(Talk::Answer),

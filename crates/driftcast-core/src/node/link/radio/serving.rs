@@ -1,7 +1,7 @@
 //! What requests and symbols on a shared link mean for the streams that a device serves, and what the governor is told.
 
 use super::super::outbox::{Gate, Load};
-use super::super::requests::Arrival;
+use super::super::requests::{Arrival, SHORT_WAYS};
 use super::super::serve::Stream;
 use super::super::timers::Timers;
 use super::super::tuning::{
@@ -77,6 +77,16 @@ impl Shared {
         let call = Call { request, priority: stream.priority, bytes, gap_us, lull_us };
         stream.tenure.iter_mut().for_each(|tenure| tenure.hear(now, &call, &mut self.timers));
         is_served
+    }
+
+    /// Forgets what is owed of a revocation that a newer one has made a little longer. Most of its askers will want the
+    /// newer, and the rest ask again.
+    pub(super) fn end_outgrown_streams(&mut self, cx: &Context<'_>) {
+        let short_bytes = SHORT_WAYS * self.timers.timing.short_bytes();
+        self.outbox.streams.all.retain(|stream| {
+            stream.priority < Priority::Urgent
+                || cx.view.outgrown_by(stream.spec.id).is_none_or(|bytes| bytes > short_bytes)
+        });
     }
 
     /// Somebody seems to be sending symbols.
@@ -187,6 +197,11 @@ impl Shared {
     }
 }
 
+/// A liar can make this true of a payload only until it is worn.
+fn is_fresh_revocation(stream: &Stream) -> bool {
+    stream.priority == Priority::Urgent && !stream.is_worn_on_air && !stream.tenure.iter().any(Tenure::is_unheeded)
+}
+
 /// Asks the governor when each load may go.
 pub(super) fn gate<'a>(governor: &'a Governor, timers: &Timers, now: Uptime) -> impl Gate + use<'a> {
     let (is_source, round_us) = (timers.is_lone_source(), timers.timing.round_us());
@@ -194,6 +209,8 @@ pub(super) fn gate<'a>(governor: &'a Governor, timers: &Timers, now: Uptime) -> 
     let repeat_at = timers.backoff.opens_at(Talk::Answer);
     move |load: Load<'_>| match load {
         Load::Statements { pressing } => answer_at(pressing).max(repeat_at),
+        // A source's pushes use up its share, and nobody else could give the revocation while it waited.
+        Load::Offer(stream) if is_source && is_fresh_revocation(stream) => Uptime(0),
         Load::Offer(stream) => {
             // An overdue offer goes with the urgent ones, which would otherwise take every turn.
             let is_overdue = stream.tenure.iter().any(|tenure| tenure.offer() == Offer::Overdue);
