@@ -48,13 +48,20 @@ pub struct Shared {
     governor: Governor,
     config: LinkConfig,
     path: Path,
-    /// The frame that the driver has yet to send, with its airtime. What it costs depends on how long it waits.
-    leaving: Option<(Charge, u64)>,
+    leaving: Option<Leaving>,
     /// The time of the latest frame or poll.
     seen_at: Uptime,
     /// From then on it has been in this company for long enough to tell whether the link is quiet.
     listened_at: Uptime,
     frame: Frame,
+}
+
+/// The frame that the driver has yet to send. What it costs depends on how long it waits.
+struct Leaving {
+    charge: Charge,
+    airtime_us: u64,
+    /// Its airtime without a capsule. The device's own share pays only that, or its answers in a flood would be rarer still.
+    bare_us: u64,
 }
 
 /// Which of the governor's shares a frame is set against, beside the ceiling.
@@ -290,7 +297,11 @@ impl Shared {
     /// The driver can take a frame, so the last one has left.
     pub fn polled(&mut self, now: Uptime) {
         self.seen_at = now;
-        let (Some(unheard), Some((charge, airtime_us))) = (self.radio.polled(now), self.leaving.take()) else { return };
+        let (Some(unheard), Some(Leaving { charge, airtime_us, bare_us })) =
+            (self.radio.polled(now), self.leaving.take())
+        else {
+            return;
+        };
         if self.radio.rate_bps() != self.timers.timing.config.rate_bps {
             self.measure(self.config, self.path);
         }
@@ -300,7 +311,7 @@ impl Shared {
         chatter.waited(now, unheard, timing);
         match charge {
             Charge::Chatter(talk) => {
-                let gap_us = chatter.gap_us(now, airtime_us, others, is_source && matches!(talk, Talk::Answer), timing);
+                let gap_us = chatter.gap_us(now, bare_us, others, is_source && matches!(talk, Talk::Answer), timing);
                 chatter.spend(now, talk, gap_us, timing);
                 chatter.carried(now, airtime_us, timing, rng);
                 backoff.spend(now, talk, timing, rng);
@@ -326,22 +337,24 @@ impl Shared {
         let [is_advert, has_requests] = self.report_at(cx.allowance).map(|at| at.is_some_and(|at| at <= now));
         let (timing, gate) = (self.timers.timing, gate(&self.governor, &self.timers, now));
         let next = self.outbox.poll(cx, &mut self.timers, is_advert || has_requests, gate, out);
+        let is_shown = is_advert && self.adverts.is_shown();
         let (traffic, charge) = match next {
             Next::Nothing => return Traffic::Ordinary,
-            Next::Statements(traffic) => {
-                if traffic == Traffic::Urgent {
-                    capsules::add_to_answer(cx, timing.config.mtu, out);
-                }
-                (traffic, Charge::Chatter(Talk::Answer))
-            }
+            Next::Statements(traffic) => (traffic, Charge::Chatter(Talk::Answer)),
             Next::Report => (self.write_report(cx, is_advert, detail, out), Charge::Chatter(Talk::Question)),
             Next::Symbols { traffic, place, offer } => (traffic, self.count_own_symbols(now, place, offer, out.len())),
         };
+        let bare_us = timing.config.airtime_us(out.len());
+        match next {
+            Next::Statements(Traffic::Urgent) => capsules::add_to_answer(cx, timing.config.mtu, out),
+            Next::Report if is_shown => capsules::add_to_advert(cx, timing.config.mtu, out),
+            _ => {}
+        }
         if !out.is_empty() && !self.adverts.is_beaconing() {
             let airtime_us = timing.config.airtime_us(out.len());
             self.radio.sent(now, out.len());
             self.count_carried(now, airtime_us, wire::starts_with_symbols(out));
-            self.leaving = Some((charge, airtime_us));
+            self.leaving = Some(Leaving { charge, airtime_us, bare_us });
         }
         traffic
     }
@@ -371,12 +384,8 @@ impl Shared {
 
     fn write_report(&mut self, cx: &mut Context<'_>, is_advert: bool, detail: Detail, out: &mut Vec<u8>) -> Traffic {
         let (now, timing) = (cx.now, self.timers.timing);
-        let is_shown = is_advert && self.adverts.is_shown();
         self.adverts.write(now, cx.view, is_advert || self.asker.is_retrying(now), detail, &mut self.timers, out);
         let traffic = self.asker.write(cx, &mut self.timers, self.adverts.is_in_company(now), out);
-        if is_shown {
-            capsules::add_to_advert(cx, timing.config.mtu, out);
-        }
         self.outbox.charge_report(cx, &timing, out.len());
         traffic
     }
