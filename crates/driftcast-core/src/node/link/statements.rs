@@ -49,17 +49,12 @@ struct Owed {
 }
 
 impl Owed {
-    /// Only the statement itself suppresses it, so its deadline matters to hidden askers alone. It may grow long,
-    /// unless this device is the source.
+    /// Only the statement itself suppresses it, so its deadline matters to hidden askers alone. A liar can make all
+    /// holders answer at theirs, so it grows with the group, unless this device is the source.
     fn limits(&self, timers: &Timers) -> Limits {
-        Limits {
-            max_floor_us: if !timers.is_source {
-                timers.routine.max_floor_us
-            } else {
-                timers.limits(self.is_pressing).max_floor_us
-            },
-            ..timers.limits(self.is_pressing)
-        }
+        let own = timers.limits(self.is_pressing);
+        let group_us = if timers.is_source { 0 } else { u64::from(timers.others()) * timers.timing.beacon_us / 2 };
+        Limits { max_floor_us: own.max_floor_us.max(group_us.min(timers.routine.max_floor_us)), ..own }
     }
 
     fn ask(&mut self, now: Uptime, as_of: Uptime, timers: &mut Timers) {
