@@ -56,6 +56,11 @@ impl<'a> Makings<'a> {
         self.typical().iter().rev().filter(|lacked| **lacked < mtu).find_map(|lacked| self.frame_of(*lacked, mtu))
     }
 
+    /// The largest step that a capsule can have.
+    pub fn largest_step_bytes(&self) -> usize {
+        self.lacks.windows(2).map(|pair| pair[1] - pair[0]).fold(self.lacks[0], usize::max)
+    }
+
     /// What devices lack that have had a version in the last half hour, or the one before this.
     fn typical(&self) -> &[usize] {
         let recent = self.lacks.iter().take_while(|lacked| Some(**lacked as u64) <= self.release.recent_bytes);

@@ -16,9 +16,10 @@ const TIGHT_BYTES: u64 = 1200;
 const FAST_SHARE: f64 = 0.1;
 /// Shards and plain symbols do not add up. So a capsule gains only if it can have this part of a revocation's share.
 const LEAST_CAPSULE_PART: f64 = 0.7;
-/// It has no more than this part if some listeners may be beyond its reach, which must then be this many typical needs.
+/// It has no more than this part if some listeners may be beyond its reach, which must then be twice the typical need,
+/// and this many steps of any size that it has.
 const SHORT_CAPSULE_PART: f64 = 0.8;
-const CAPSULE_NEEDS: u64 = 8;
+const CAPSULE_STEPS: u64 = 8;
 /// After the first of these counts of shards, whoever was listening has the capsule, unless their program cannot read one.
 /// So until the second, the plain lane has half of their share.
 const ENCORE_SHARDS: [u64; 2] = [6, 14];
@@ -69,7 +70,9 @@ fn capsule(
     let is_short = offer.reach_bytes() < release.log_len();
     let most_part = if is_short { SHORT_CAPSULE_PART } else { 1.0 };
     let share = (most_part * plain.share).min(plain.share - floor.max(need.floor()));
-    let reaches = offer.reach_bytes() >= need.group.bytes * if is_short { CAPSULE_NEEDS } else { 1 };
+    // A few revocations in a row make the typical need several steps, but put no more listeners beyond the reach.
+    let least_bytes = if is_short { CAPSULE_STEPS * need.group.bytes.min(offer.largest_step_bytes) } else { 0 };
+    let reaches = offer.reach_bytes() >= least_bytes.max(need.group.bytes * if is_short { 2 } else { 1 });
     // Newcomers would take several times as long, and the others gain under a second.
     let has_newcomers = release.opens_with_checkpoint && !terms.listeners.are_enrolled;
     let slows_newcomers = has_newcomers && offer.reach_bytes() < plain.payload?.len;

@@ -20,6 +20,7 @@ pub struct Offer {
     names: usize,
     /// How much of the payload's end is in the statement.
     tail_bytes: u64,
+    pub largest_step_bytes: u64,
 }
 
 impl Offer {
@@ -28,7 +29,8 @@ impl Offer {
         let makings = Makings::of(view.catalog, view.holdings, release)?;
         let coded = |names| makings.coded(config.mtu, config.frame_overhead, names);
         let names = if coded(1)?.1 <= SHORT_CHAIN { 1 } else { 2 };
-        Some(Self { capsule: coded(names)?.0, names, tail_bytes: release.tail.len() as u64 })
+        let (tail_bytes, largest_step_bytes) = (release.tail.len() as u64, makings.largest_step_bytes() as u64);
+        Some(Self { capsule: coded(names)?.0, names, tail_bytes, largest_step_bytes })
     }
 
     /// The most that a listener may lack of the end of the release's newest payload.
