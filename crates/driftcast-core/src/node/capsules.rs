@@ -17,6 +17,19 @@ fn gapless_bytes(release: &Release) -> usize {
     last_run.map_or(0, |run| (run.end - run.start) as usize)
 }
 
+/// Whether a capsule's header shows that it goes on from a log that is held, with more than a statement. It costs no hash.
+pub fn adds_steps(catalog: &Catalog, holdings: &Holdings, shape: Shape) -> bool {
+    catalog.classes.iter().filter(|(id, _)| shape.may_be_of(**id)).any(|(_, class)| {
+        let held = class.known_releases().filter(|it| it.segments.is_empty() || ending(holdings, it).is_some());
+        held.max_by_key(|release| release.tip()).is_some_and(|release| {
+            let statement_bytes = release.statement().pieces().iter().map(|piece| piece.len()).sum::<usize>();
+            shape
+                .bytes_before(release.tip())
+                .is_some_and(|known| shape.symbols(known + statement_bytes + TRAILER_BYTES) > 0)
+        })
+    })
+}
+
 /// The size up to `room` that meets all of `needs` in the least airtime, if each symbol costs `overhead` bytes more.
 /// It is one that leaves some need with no padding.
 fn symbol_size(needs: &[usize], room: usize, overhead: usize) -> Option<usize> {

@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use super::capsules::Base;
+use super::capsules::{Base, adds_steps};
 use super::catalog::Class;
 use super::chains::Chains;
 use super::link::{Arrival, Link, LinkKind, Traffic, is_pressing};
@@ -35,7 +35,10 @@ pub fn take_in(state: &mut State, link: &mut Link, chains: &mut Chains, clocks: 
                 }
             }
             Part::Shard(shard) => {
-                if let Some(chains) = first_shard.take() {
+                // Most capsules on a shared link are for others, and a device there can ask for a statement.
+                let is_of_use = link.kind() != LinkKind::Shared
+                    || adds_steps(&state.catalog, &state.payloads.holdings, shard.shape);
+                if let Some(chains) = first_shard.take().filter(|_| is_of_use) {
                     take_shards(state, link, clocks, &chains.add(shard));
                 }
             }

@@ -150,3 +150,16 @@ fn junk_shards_fill_a_bounded_memory() {
     });
     assert!((1_000_000..3_000_000).contains(&held.bytes_max), "{held:?}");
 }
+
+#[test]
+fn a_shared_link_does_no_work_on_shards_that_could_add_no_step() {
+    let mut signer = Signer::new(340, STAMP_BITS);
+    let versions = versions(&mut signer, 2);
+    for (held, is_worked_on) in [(1, true), (2, false)] {
+        let mut truck = device(&signer, LinkKind::Shared).holding(&versions[held]);
+        let start = versions[1].release.tip();
+        let junk = Capsule::new(name("revocations").id(), start, &noise(1, 400), &noise(2, 150), 290).unwrap();
+        shards(junk).take(4).for_each(|frame| truck.hear(&frame));
+        assert_eq!(truck.node.counters().refused.bad_capsules > 0, is_worked_on);
+    }
+}

@@ -31,9 +31,10 @@ pub fn add_to_advert(cx: &mut Context<'_>, mtu: usize, out: &mut Vec<u8>) {
     add(cx, newest.filter(|release| Timestamp(release.urgent.counter()).unix_ms() > since_ms), mtu, out);
 }
 
-/// A capsule is a guess at what a neighbour lacks, so a link with a budget does not pay for it.
+/// A capsule is a guess at what a neighbour lacks, so a link with a budget does not pay for it. Only one
+/// with steps would be [opened](crate::node::capsules::adds_steps).
 fn add(cx: &mut Context<'_>, release: Option<&Release>, mtu: usize, out: &mut Vec<u8>) {
-    let release = release.filter(|_| !cx.allowance.is_metered());
+    let release = release.filter(|it| !it.segments.is_empty() && !cx.allowance.is_metered());
     let makings = release.and_then(|release| Makings::of(cx.view.catalog, cx.view.holdings, release));
     let room = mtu.saturating_sub(out.len());
     if let Some(part) = makings.and_then(|makings| makings.wide_frame(room)) {
