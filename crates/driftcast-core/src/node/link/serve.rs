@@ -304,6 +304,11 @@ impl Stream {
         self.is_ready
     }
 
+    /// Whether no newest release has the payload.
+    pub fn is_superseded(&self) -> bool {
+        self.rank == usize::MAX
+    }
+
     pub fn is_owing(&self) -> bool {
         self.supply.owing().next().is_some()
     }

@@ -169,6 +169,16 @@ impl Statements {
         self.owed.iter_mut().filter(|owed| owed.statement == *statement).for_each(|owed| owed.is_pinned = true);
     }
 
+    /// Forgets the earlier releases of `news`'s class. Whoever still needs one of those asks again.
+    pub fn supersede(&mut self, news: &Statement) {
+        let Some((class, _)) = lead_of(&news.head()) else { return };
+        self.owed.retain(|owed| {
+            let head = owed.statement.head();
+            owed.is_pinned || head.version >= news.head().version || lead_of(&head).is_none_or(|lead| lead.0 != class)
+        });
+        self.refresh();
+    }
+
     /// Only what is still on its way need be remembered once the neighbours have left.
     pub fn forget_all_but_those_sent_since(&mut self, since: Uptime) {
         self.take_report(since, |_| false);

@@ -1,8 +1,8 @@
-//! A neighbour that a holder hears seldom or never, as at the edge of a yard.
+//! Revocations where a holder has few chances to speak: at the edge of a yard, and on a slow radio.
 
 use driftcast_core::wire::{self, Part};
 
-use super::{holding, on_each_seed};
+use super::{air, holding, on_each_seed};
 use crate::rig::*;
 
 /// A list, and a revocation that adds about 400 bytes to it.
@@ -61,4 +61,26 @@ fn a_capsule_does_not_stand_for_the_answer_that_an_earlier_program_needs() {
     holder.hear(&advert(&old));
     holder.hear(&holder.node.capsule_frame(&new.release, 1400).unwrap());
     assert!(frames(&mut holder, 1500).iter().any(|frame| has_head(frame)));
+}
+
+#[test]
+fn the_source_on_a_slow_radio_drops_a_revocation_for_the_next_and_serves_that_at_once() {
+    let (mut signer, link) = (Signer::new(200, 4), air::link(19_200, 200));
+    let [old, first] = lists(&mut signer);
+    let second = signer.step("revocations", &noise(0, 31_000), true);
+    let (mut source, mut request) = (holding(&signer, 1, link, [&old]), Vec::new());
+    source.hear(&frames(&mut holding(&signer, 2, link, [&old]), 500)[0]);
+    source = source.holding(&first);
+    frames(&mut source, 1000);
+    source = source.holding(&second);
+    let pushed = frames(&mut source, 3000);
+    let has_pushed = |published: &Published| {
+        let own = &published.release.statement().pieces()[0];
+        pushed.iter().flat_map(|frame| wire::parts(frame)).any(|part| matches!(part, Part::Head(head) if own == head))
+    };
+    assert_eq!([&first, &second].map(has_pushed), [false, true]);
+
+    insistent_request(&second.release.segments[0], 10, true).write(&mut request);
+    source.hear(&request);
+    assert!(frames(&mut source, 100).iter().any(|frame| wire::starts_with_symbols(frame)));
 }

@@ -169,7 +169,8 @@ impl Shared {
         let timing = &self.timers.timing;
         let patiences = now.since(since) / timing.patience_us();
         if !stream.is_worn(timing) {
-            return priority > stream.priority && patiences == 0;
+            let is_overtaken = priority == Priority::Urgent && stream.is_superseded();
+            return (priority > stream.priority || is_overtaken) && patiences == 0;
         }
         priority >= stream.priority.max(Priority::Taken) && (patiences / WORN_PATIENCES).is_multiple_of(WAITING_SPELLS)
     }
@@ -197,11 +198,6 @@ impl Shared {
     }
 }
 
-/// A liar can make this true of a payload only until it is worn.
-fn is_fresh_revocation(stream: &Stream) -> bool {
-    stream.priority == Priority::Urgent && !stream.is_worn_on_air && !stream.tenure.iter().any(Tenure::is_unheeded)
-}
-
 /// Asks the governor when each load may go.
 pub(super) fn gate<'a>(governor: &'a Governor, timers: &Timers, now: Uptime) -> impl Gate + use<'a> {
     let (is_source, round_us) = (timers.is_lone_source(), timers.timing.round_us());
@@ -209,12 +205,13 @@ pub(super) fn gate<'a>(governor: &'a Governor, timers: &Timers, now: Uptime) -> 
     let repeat_at = timers.backoff.opens_at(Talk::Answer);
     move |load: Load<'_>| match load {
         Load::Statements { pressing } => answer_at(pressing).max(repeat_at),
-        // A source's pushes use up its share, and nobody else could give the revocation while it waited.
-        Load::Offer(stream) if is_source && is_fresh_revocation(stream) => Uptime(0),
         Load::Offer(stream) => {
             // An overdue offer goes with the urgent ones, which would otherwise take every turn.
             let is_overdue = stream.tenure.iter().any(|tenure| tenure.offer() == Offer::Overdue);
-            let at = answer_at(stream.priority == Priority::Urgent || is_overdue);
+            let is_urgent = stream.priority == Priority::Urgent;
+            // A source's pushes use up its share, and nobody else could give a fresh revocation while it waited.
+            let is_sole = is_urgent && is_source && !stream.is_worn_on_air;
+            let at = if is_sole { Uptime(0) } else { answer_at(is_urgent || is_overdue) };
             if stream.tenure.iter().any(Tenure::is_unheeded) { at.max(repeat_at) } else { at }
         }
         Load::Symbols(stream) => {
