@@ -343,7 +343,7 @@ impl Shared {
         let [is_advert, has_requests] = self.report_at(cx.allowance).map(|at| at.is_some_and(|at| at <= now));
         let (timing, gate) = (self.timers.timing, gate(&self.governor, &self.timers, now));
         let next = self.outbox.poll(cx, &mut self.timers, is_advert || has_requests, gate, out);
-        let is_shown = is_advert && self.adverts.is_shown();
+        let is_shown = is_advert && self.adverts.is_shown() && !self.timers.is_on_battery;
         let (traffic, charge) = match next {
             Next::Nothing => return Traffic::Ordinary,
             Next::Statements(traffic) => (traffic, Charge::Chatter(Talk::Answer)),
