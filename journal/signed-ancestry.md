@@ -27,6 +27,8 @@ and their urgent version shows that they lack it. Those need no page, so a bucke
 
 ## No new format
 
+`audit-trail.md` has since moved the statement to where the earlier program keeps it.
+
 A statement is an optional field of a line, so the state is still format 4. A higher number would have stopped every machine of 3f2bd40 at the first
 write of a newer one, and a standby that cannot revoke is worse than a line without proof. That program drops the field when it writes the catalog,
 and a newer machine puts back those that its floor has. In a run of 140 publications that the two programs made in turn, both printed the same log, and
