@@ -5,8 +5,8 @@ tools=$1
 
 debian=(
     adduser binutils bzip2 ca-certificates curl direwolf e2fsprogs exfat-fuse exfatprogs faketime gcc
-    gcc-aarch64-linux-gnu gpg gpg-agent
-    iproute2 jq libc6-dev-arm64-cross lintian lz4 man-db mount nftables opensc openssh-client openssl p7zip procps
+    gcc-aarch64-linux-gnu gcc-arm-linux-gnueabihf gpg gpg-agent iproute2 jq libc6-dev-arm64-cross
+    libc6-dev-armhf-cross lintian lz4 man-db mount nftables opensc openssh-client openssl p7zip procps
     qemu-user rsync shellcheck softhsm2 strace systemd util-linux xz-utils zip zstd
 )
 
@@ -51,7 +51,7 @@ once python python numpy==2.4.6 cryptography==51.0.1 ruff==0.17.8 mypy==2.5.0 &
 python_job=$!
 once opa conda opa=1.17
 once seaweedfs conda seaweedfs=4.18
-once rust conda rust=1.94 rust-std-aarch64-unknown-linux-gnu=1.94
+once rust conda rust=1.94 rust-src=1.94 rust-std-aarch64-unknown-linux-gnu=1.94
 wait "$debian_job"
 wait "$python_job"
 once promtool unpack prometheus

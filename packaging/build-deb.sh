@@ -1,28 +1,29 @@
 #!/usr/bin/env bash
-# Builds the Debian package:  build-deb.sh amd64|arm64 [OUTPUT_DIRECTORY]
-# For the other architecture it needs Rust's standard library for that target, Debian's cross compiler
-# (gcc-aarch64-linux-gnu and libc6-dev-arm64-cross), and qemu-user, since the program writes its own manual.
+# Builds the Debian package:  build-deb.sh amd64|arm64|armhf [OUTPUT_DIRECTORY]
+# For another architecture it needs Rust's standard library for that target, Debian's cross compiler
+# (gcc-aarch64-linux-gnu and libc6-dev-arm64-cross, or gcc-arm-linux-gnueabihf and libc6-dev-armhf-cross), and qemu-user,
+# since the program writes its own manual. PROFILE=quick leaves out link-time optimisation.
 set -euo pipefail
 umask 022
 arch=${1:-}
 case $arch in
-amd64) cpu=x86_64 ;;
-arm64) cpu=aarch64 ;;
-*) echo "usage: $0 amd64|arm64 [OUTPUT_DIRECTORY]" >&2; exit 2 ;;
+amd64) cpu=x86_64 gnu=x86_64-linux-gnu target=x86_64-unknown-linux-gnu ;;
+arm64) cpu=aarch64 gnu=aarch64-linux-gnu target=aarch64-unknown-linux-gnu ;;
+armhf) cpu=arm gnu=arm-linux-gnueabihf target=armv7-unknown-linux-gnueabihf ;;
+*) echo "usage: $0 amd64|arm64|armhf [OUTPUT_DIRECTORY]" >&2; exit 2 ;;
 esac
 repo=$(realpath "$(dirname "$0")/..")
 out=$(realpath -m "${2:-$repo/dist}")
 cd "$repo"
 
-gnu=$cpu-linux-gnu
+profile=${PROFILE:-release}
 if [ "$arch" = "$(dpkg --print-architecture)" ]; then
-    cargo build --release --locked -p driftcast
-    built=${CARGO_TARGET_DIR:-target}/release/driftcast
+    cargo build --profile "$profile" --locked -p driftcast
+    built=${CARGO_TARGET_DIR:-target}/$profile/driftcast
     emulator=()
 else
-    target=$cpu-unknown-linux-gnu
-    cargo build --release --locked -p driftcast --target "$target" --config "target.$target.linker='$gnu-gcc'"
-    built=${CARGO_TARGET_DIR:-target}/$target/release/driftcast
+    cargo build --profile "$profile" --locked -p driftcast --target "$target" --config "target.$target.linker='$gnu-gcc'"
+    built=${CARGO_TARGET_DIR:-target}/$target/$profile/driftcast
     emulator=("qemu-$cpu" -L "/usr/$gnu")
 fi
 

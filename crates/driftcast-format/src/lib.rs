@@ -4,6 +4,7 @@
 
 #![deny(missing_docs)]
 
+mod algebra;
 pub mod capsule;
 pub mod parcel;
 pub mod payload;

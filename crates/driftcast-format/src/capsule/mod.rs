@@ -12,10 +12,9 @@ mod solver;
 #[cfg(test)]
 mod tests;
 
-use raptorq::Symbol;
-
 pub use self::solver::Solver;
 use self::solver::times;
+use crate::algebra::Symbol;
 use crate::payload::linear::{add_scaled, row};
 use crate::statement::MAX_ENDING_BYTES;
 use crate::{ClassId, encoding, hash};

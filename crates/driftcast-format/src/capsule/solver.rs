@@ -2,9 +2,8 @@
 //!
 //! The statement is in the last symbols. So junk fails its stamp after a small part of the work that the rest would take.
 
-use raptorq::{Octet, Symbol};
-
 use super::{MAX_STATEMENT_BYTES, MAX_SYMBOLS, Shard, TRAILER_BYTES, padded, powers, symbols};
+use crate::algebra::{Octet, Symbol};
 use crate::payload::linear::add_scaled;
 use crate::statement::MAX_ENDING_BYTES;
 

@@ -6,9 +6,8 @@
 
 use std::ops::Range;
 
-use raptorq::{Octet, Symbol};
-
 use super::{Digest, Geometry, PayloadSpec};
+use crate::algebra::{Octet, Symbol};
 use crate::hash;
 
 /// Rows are padded to whole vectors, since the field's routines take the rest a byte at a time.

@@ -8,9 +8,10 @@ mod sparse;
 
 use std::sync::Arc;
 
-use raptorq::{BinaryMatrix, DenseBinaryMatrix, extended_source_block_symbols, generate_constraint_matrix};
+use raptorq::extended_source_block_symbols;
 
 use super::Geometry;
+use crate::algebra::{BinaryMatrix, DenseBinaryMatrix, generate_constraint_matrix};
 use crate::{encoding, memo};
 
 /// Which intermediate symbols each symbol of a block sums. It depends only on the block's size.

@@ -5,6 +5,8 @@ use std::path::Path;
 
 use rustix::process::{Resource, getrlimit};
 
+/// A 32-bit process cannot address all of a large machine's memory, and its heap has holes.
+const ADDRESSABLE_BYTES: u64 = usize::MAX as u64 / 4;
 const TIGHT_BYTES: u64 = 64_000_000;
 /// A limit on data also counts what is not in use: most of each stack, and the holes that a fetch leaves in the heap.
 /// That is up to two fifths of the limit, within these bounds.
@@ -22,7 +24,7 @@ pub fn memory_limit_bytes() -> u64 {
 pub(crate) fn enforced_limit_bytes() -> u64 {
     let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
     let limits = group_limit_bytes(&groups, Path::new("/sys/fs/cgroup")).into_iter();
-    limits.chain(mapping_limit_bytes()).min().unwrap_or(u64::MAX)
+    limits.chain(mapping_limit_bytes()).fold(ADDRESSABLE_BYTES, u64::min)
 }
 
 /// Whether memory is worth more than the speed of fetching.
