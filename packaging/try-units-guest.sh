@@ -34,6 +34,16 @@ echo "a USB modem that is plugged in after the start is used"
 tee /sys/bus/usb/devices/*-*/authorized <<<1
 eventually 'curl -s 127.0.0.1:7401/status | jq -e ".transports[2] | .up and .sent_frames > 0" >/dev/null'
 
+echo "a reload refuses bad settings, and takes good ones without a restart"
+before=$(main_pid)
+echo 'clas = ["revocations", "maps"]' >>/etc/driftcast/device.toml
+if systemctl reload driftcast; then exit 1; fi
+sed -i 's/^clas /class /' /etc/driftcast/device.toml
+systemctl reload driftcast driftcast-issuer
+eventually 'curl -s 127.0.0.1:7401/status | jq -e .classes.maps >/dev/null'
+eventually 'journalctl -u driftcast-issuer | grep "the settings are reloaded"'
+[ "$(main_pid)" = "$before" ]
+
 echo "the watchdog leaves a healthy daemon alone, and replaces a frozen one"
 first=$(main_pid)
 sleep 75

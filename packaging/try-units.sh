@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Installs an amd64 package in an emulated Debian machine with no network, and checks its units under a real systemd:
-# the sandbox, readiness, the watchdog, a hook that reloads nginx, a USB modem that is plugged in late, an upgrade and a
-# purge. Run it after changing a unit.
+# the sandbox, readiness, the watchdog, a hook that reloads nginx, a USB modem that is plugged in late, a reload, an upgrade
+# and a purge. Run it after changing a unit.
 #   try-units.sh PACKAGE.deb        as root; needs mmdebstrap, e2fsprogs and qemu-system-x86
 set -euo pipefail
 dir=$(mktemp -d)

@@ -299,6 +299,10 @@ impl Disk for Meter {
         self.disk.link_count(path)
     }
 
+    fn touch(&self, path: &Path) -> io::Result<()> {
+        self.disk.touch(path)
+    }
+
     fn allow_writes(&self, path: &Path) -> io::Result<()> {
         self.disk.allow_writes(path)
     }

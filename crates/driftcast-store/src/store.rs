@@ -169,6 +169,8 @@ impl Store {
         } else if disk.len_bytes(&draft) != Some(bundle.release().len) {
             return Err(io::Error::other("the bundle's draft is gone"));
         }
+        // Status takes the file's time for that of its activation, and a check may have held the draft for long.
+        let _ = disk.touch(&draft);
         // A start that lacks the floor's bundle takes a staged file that it cannot read, which must not be a torn one.
         let release = bundle.release();
         let has_active = disk.len_bytes(&self.paths.active(&release.class)).is_some();
@@ -205,6 +207,8 @@ impl Store {
             disk.rename(&staged, &active)?;
         } else if release.retires {
             if_present(disk.remove(&active))?;
+        } else if release.repeats.is_none() {
+            let _ = disk.touch(&active);
         }
         (state.floor, state.doubt) = (raised, None);
         // Readers see the bundle now, and recovery would redo the rename, so this is success even

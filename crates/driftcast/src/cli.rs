@@ -75,6 +75,17 @@ pub fn without_secrets(message: &str) -> String {
     message.split_inclusive(char::is_whitespace).map(hide).collect()
 }
 
+/// The arguments of the command that is running, with what its `--config` file says now.
+pub(crate) fn reread<T: FromArgMatches>() -> anyhow::Result<T> {
+    let parse = || {
+        let args: Vec<_> = std::env::args_os().collect();
+        let all = config::apply(Cli::command(), &args)?.try_get_matches_from(args)?;
+        let own = std::iter::successors(Some(&all), |matches| Some(matches.subcommand()?.1)).last();
+        anyhow::Ok(T::from_arg_matches(own.unwrap_or(&all))?)
+    };
+    parse().map_err(|error| anyhow::anyhow!(without_secrets(&format!("{error:#}"))))
+}
+
 /// Runs the command that the process's arguments name.
 pub fn main() -> anyhow::Result<ExitCode> {
     LazyLock::force(&process::BEGAN);

@@ -17,7 +17,7 @@ use signal_hook::consts::{SIGCHLD, SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
 use signal_hook::iterator::Signals;
 use tracing_appender::non_blocking::{NonBlocking, NonBlockingBuilder, WorkerGuard};
 
-use crate::daemon::{Handle, tune_allocator};
+use crate::daemon::{self, Handle, tune_allocator};
 
 /// When the command began. A publication replaces only what was committed before that.
 pub static BEGAN: LazyLock<Moment> = LazyLock::new(Moment::now);
@@ -52,6 +52,26 @@ impl StopSignals {
             give_up("stopped before the disk had finished; no active bundle is affected");
         };
         thread::Builder::new().name("signals".into()).spawn(watch).map(drop)
+    }
+}
+
+/// The signal that has a daemon read its settings again. Any number that come during a start or a reload count as one.
+pub struct Hangups(Signals);
+
+impl Hangups {
+    pub fn claim() -> io::Result<Self> {
+        Signals::new([SIGHUP]).map(Self)
+    }
+
+    /// Calls `reload` on another thread at each signal, for as long as `run` takes.
+    pub fn serve_during(mut self, mut reload: impl FnMut() + Send, run: impl FnOnce() -> Result<()>) -> Result<()> {
+        let signals = self.0.handle();
+        thread::scope(|scope| {
+            daemon::thread("reload").spawn_scoped(scope, || self.0.forever().for_each(|_| reload()))?;
+            let outcome = run();
+            signals.close();
+            outcome
+        })
     }
 }
 

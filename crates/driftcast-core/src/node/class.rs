@@ -110,6 +110,14 @@ impl Class {
         }
     }
 
+    /// Starts or stops taking the class, if `config` says so now.
+    pub fn follow(&mut self, config: &Config) {
+        let Self { takes, carried, in_between, .. } = Self::new(self.name.clone(), config);
+        if takes != self.takes {
+            (self.takes, self.carried, self.in_between) = (takes, carried, in_between);
+        }
+    }
+
     pub fn active_version(&self) -> Version {
         self.active.as_ref().map_or(Version::NONE, |release| release.version)
     }

@@ -138,6 +138,18 @@ impl Node {
         }
     }
 
+    /// Changes [`Config::classes`]. The bundle of a class that is no longer taken is removed, and its floor stays.
+    pub fn take_classes(&mut self, now: Now, classes: Option<BTreeSet<crate::ClassName>>) {
+        self.state.take_classes(classes);
+        self.settle(now);
+    }
+
+    /// Says that the operator's checks have changed, so that each rejected bundle is tried again at once.
+    pub fn check_again(&mut self, now: Now) {
+        self.state.check_again();
+        self.settle(now);
+    }
+
     /// Forgets a link, and what its neighbours had asked for.
     pub fn remove_link(&mut self, link: LinkId) {
         self.listeners.remove(&link);

@@ -88,6 +88,9 @@ pub struct ClassStatus {
     pub bytes: Option<u64>,
     /// The active version's signed issue time.
     pub issued_unix_s: Option<f64>,
+    /// When its bytes became active here. Only the driver can tell, from their file.
+    #[serde(default)]
+    pub active_since_unix_s: Option<f64>,
     /// Since the active version was issued. It is unknown if the time is, or if the version was misdated.
     pub age_s: Option<f64>,
     /// Since the issuer last said that the active version was the newest.
@@ -283,6 +286,7 @@ impl Sources<'_> {
             sha256: active.map(|active| hex::encode(active.sha256)),
             bytes: active.map(|active| active.len),
             issued_unix_s: active.map(|active| active.issued.unix_ms() as f64 / 1000.0),
+            active_since_unix_s: None,
             age_s,
             confirmed_age_s: confirmed_s.into_iter().chain(age_s).reduce(f64::min),
             newest_version: (newest != Version::NONE).then_some(newest),

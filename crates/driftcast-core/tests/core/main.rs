@@ -20,6 +20,7 @@ mod memory;
 mod mere_relays;
 mod radios;
 mod relaying;
+mod reloads;
 mod reserves;
 mod rig;
 mod stalls;

@@ -96,6 +96,11 @@ pub trait Disk: Send + Sync {
         Ok(None)
     }
 
+    /// Sets a file's time of modification to now, if the disk keeps one.
+    fn touch(&self, _path: &Path) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Lets a file's owner write to it.
     fn allow_writes(&self, _path: &Path) -> io::Result<()> {
         Ok(())

@@ -66,6 +66,12 @@ impl Disk for RealDisk {
         Ok(Some(fs::metadata(path)?.nlink()))
     }
 
+    fn touch(&self, path: &Path) -> io::Result<()> {
+        // The daemon suspects a file whose last change is no later than this time, and the kernel dates changes by the tick.
+        const LONGEST_TICK: std::time::Duration = std::time::Duration::from_millis(11);
+        fs::File::open(path)?.set_modified(std::time::SystemTime::now() - LONGEST_TICK)
+    }
+
     fn allow_writes(&self, path: &Path) -> io::Result<()> {
         fs::set_permissions(path, fs::Permissions::from_mode(fs::metadata(path)?.mode() | 0o200))
     }

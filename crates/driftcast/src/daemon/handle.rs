@@ -82,6 +82,16 @@ impl Handle {
         locked(&self.hooks).get_or_insert_default().extend(records);
     }
 
+    /// As [`Self::tell_of_hooks`], and reports say nothing of any others.
+    pub(crate) fn tell_of_all_hooks(&self, records: BTreeMap<ClassName, HookRecord>) {
+        *locked(&self.hooks) = Some(records);
+    }
+
+    /// Sets what reports say of the last reload.
+    pub(crate) fn tell_of_reload(&self, refusal: Option<String>) {
+        self.caller.tell(|relay, _| relay.refused_reload = refusal);
+    }
+
     /// Sets what reports say of OPA from now on.
     pub(crate) fn tell_of_opa(&self, classes: BTreeMap<ClassName, OpaFault>) {
         *locked(&self.opa_faults) = Some(classes);
@@ -155,7 +165,7 @@ impl Caller {
         self.waker.wake();
     }
 
-    fn ask<T: Send + 'static>(
+    pub fn ask<T: Send + 'static>(
         &self,
         limit: Duration,
         action: impl FnOnce(&mut Relay, Now) -> T + Send + 'static,

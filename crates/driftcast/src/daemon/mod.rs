@@ -10,9 +10,10 @@ pub(crate) mod retry;
 mod risk;
 mod sentry;
 pub(crate) mod settings;
+mod tuner;
 
-use std::sync::Arc;
 use std::sync::mpsc::channel;
+use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result};
 use driftcast_core::node::Config;
@@ -26,6 +27,7 @@ pub use handle::Handle;
 pub(crate) use memory::enforced_limit_bytes;
 pub use report::{DaemonState, HookRecord, HookState, IssuerReport, OpaFault, Report};
 pub(crate) use sys::{release_free_memory, tune_allocator};
+pub(crate) use tuner::Tuner;
 
 pub use crate::host::{Clock, Waker};
 pub(crate) use crate::host::{memory, sys, thread, wait};
@@ -48,7 +50,7 @@ pub struct Daemon {
     relay: relay::Relay,
     handle: Handle,
     paths: Paths,
-    _remembered: retry::Kept,
+    pub(crate) tuner: Arc<Mutex<Tuner>>,
 }
 
 impl Daemon {
@@ -94,11 +96,8 @@ impl Daemon {
         let lanes = lanes::Lanes::start(store.clone(), risks, is_tight, &waker).context("cannot start threads")?;
         let handle = Handle::new(requests, waker, store);
         let relay = relay::Relay::new(node, links, lanes, waiter, clock, inbox);
-        let (own, locker) = (paths.clone(), handle.clone());
-        let remember = move || locker.lock_data().and_then(|()| settings::remember(&own.data, &own, &config, false));
-        let meanwhile = "for now, other commands do not know this daemon's settings";
-        let _remembered = retry::keep_made(meanwhile, vec![settings::path(&paths.data)], remember)?;
-        Ok(Self { relay, handle, paths, _remembered })
+        let tuner = Arc::new(Mutex::new(Tuner::new(handle.clone(), paths.clone(), config)?));
+        Ok(Self { relay, handle, paths, tuner })
     }
 
     /// A way for other threads to reach the node, once [`Self::run`] has begun.

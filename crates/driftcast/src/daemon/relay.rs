@@ -1,5 +1,6 @@
 //! The loop on the node's thread: take frames and finished jobs in, hand frames and new jobs out.
 
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender};
 
@@ -11,7 +12,7 @@ use tracing::{info, warn};
 use super::lanes::Lanes;
 use super::wait::{Waiter, Woken};
 use super::{Clock, DaemonState, Report, sys};
-use crate::link::{self, Inbox, Link};
+use crate::link::{self, Inbox, Link, LinkSpec};
 
 /// How often the links are looked after, and the node is shown the wall clock.
 const TICK_US: u64 = 1_000_000;
@@ -37,7 +38,10 @@ pub struct Relay {
     pub subscribers: Vec<Sender<Arc<Event>>>,
     /// Told, by being dropped, when the node next has no jobs.
     pub awaiting_idle: Vec<Sender<()>>,
+    pub refused_reload: Option<String>,
     links: Vec<Link>,
+    /// The links that were closed for a change which then failed, and would not open again, with the data directory.
+    lost_links: Vec<(LinkSpec, PathBuf)>,
     lanes: Lanes,
     waiter: Waiter,
     pub clock: Clock,
@@ -62,7 +66,9 @@ impl Relay {
             node,
             subscribers: Vec::new(),
             awaiting_idle: Vec::new(),
+            refused_reload: None,
             links,
+            lost_links: Vec::new(),
             lanes,
             waiter,
             clock,
@@ -130,6 +136,7 @@ impl Relay {
         let must_look =
             !self.waiter.hears_network_changes() && (now.uptime.0 / TICK_US).is_multiple_of(BLIND_LOOK_TICKS);
         let network_changed = std::mem::take(&mut self.network_changed) || must_look;
+        std::mem::take(&mut self.lost_links).into_iter().for_each(|(spec, data)| self.reopen(spec, &data, now));
         for link in &mut self.links {
             link.maintain(&mut self.node, now, network_changed);
         }
@@ -139,6 +146,29 @@ impl Relay {
             1 => sys::release_free_memory(),
             RESTING_TICKS => sys::release_code(),
             _ => {}
+        }
+    }
+
+    /// Changes to the links of `specs`, or keeps the old ones if any is refused. One that stays the same is not disturbed.
+    pub fn change_links(&mut self, specs: &[LinkSpec], data: &Path, now: Now) -> Result<()> {
+        // These go first, since a new link may need the port or the budget's file of an old one.
+        let gone: Vec<_> = self.links.extract_if(.., |link| !specs.contains(link.spec())).collect();
+        let former: Vec<_> = gone.iter().map(|link| link.spec().clone()).collect();
+        gone.into_iter().for_each(|link| link.remove(&mut self.node, now));
+        self.next_tick = now.uptime;
+        let new = specs.iter().filter(|spec| self.links.iter().all(|link| link.spec() != *spec));
+        let opened: Result<Vec<_>> = new.map(|spec| Link::new(spec.clone(), data, &self.waiter.waker(), now)).collect();
+        let opened = opened.inspect_err(|_| former.into_iter().for_each(|spec| self.reopen(spec, data, now)))?;
+        self.lost_links.clear();
+        self.links.extend(opened);
+        self.links.sort_by_key(|link| specs.iter().position(|spec| spec == link.spec()));
+        Ok(())
+    }
+
+    fn reopen(&mut self, spec: LinkSpec, data: &Path, now: Now) {
+        match Link::new(spec.clone(), data, &self.waiter.waker(), now) {
+            Ok(link) => self.links.push(link),
+            Err(_) => self.lost_links.push((spec, data.into())),
         }
     }
 
@@ -167,7 +197,11 @@ impl Relay {
 
     pub fn report(&self, now: Now) -> Report {
         let transports = self.links.iter().map(|link| link.report(now)).collect();
-        Report { transports, ..Report::of(&self.node, now, DaemonState::Running) }
+        Report {
+            transports,
+            refused_reload: self.refused_reload.clone(),
+            ..Report::of(&self.node, now, DaemonState::Running)
+        }
     }
 
     pub fn coverage(&self, now: Now) -> Option<Coverage> {

@@ -21,6 +21,9 @@ pub struct Report {
     pub storage_used_bytes: u64,
     /// Why the floor will not be believed at the next start, which then withdraws every bundle.
     pub floor_trouble: Option<String>,
+    /// Why the last SIGHUP left the old settings in force.
+    #[serde(default)]
+    pub refused_reload: Option<String>,
     /// One for each `--link` of a running daemon.
     pub transports: Vec<TransportReport>,
     /// Since the daemon started.
@@ -120,6 +123,7 @@ impl Report {
             status,
             storage_used_bytes: 0,
             floor_trouble: None,
+            refused_reload: None,
             transports: Vec::new(),
             counters: node.counters().clone(),
             issuer: None,

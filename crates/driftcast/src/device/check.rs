@@ -33,7 +33,7 @@ pub fn check(args: &RunArgs) -> Result<()> {
             File::open(file).with_context(|| format!("the device's owner cannot read {}", file.display()))?;
         }
         check_store(&setup)?;
-        check_links(&setup.links, &ports)?;
+        check_reloadable(args, &setup, &ports)?;
         if let Some(api) = args.api.api {
             let checked = check_is_local(api).and_then(|()| ports.check(Protocol::Tcp, api));
             checked.with_context(|| format!("the API cannot listen on {api}"))?;
@@ -43,14 +43,19 @@ pub fn check(args: &RunArgs) -> Result<()> {
             checked.with_context(|| format!("cannot serve a mirror on {address}"))?;
         }
         args.mirrors.check(&setup, None)?;
-        args.checks.find_programs()?;
-        args.hooks.find_programs()?;
-        hooks::check_formats(&setup.paths.data)?;
-        link::check_formats(&setup.links, &setup.paths.data)
+        hooks::check_formats(&setup.paths.data)
     };
     if is_roots_daemon(&setup.paths) { check() } else { as_owner(&setup.paths, MakesFloor(false), |_| check()) }?;
     println!("the settings are valid: fleet {}, {} link(s)", setup.trust.fleet(), setup.links.len());
     Ok(())
+}
+
+/// Checks the settings that a reload can change.
+pub fn check_reloadable(args: &RunArgs, setup: &Setup, ports: &Ports) -> Result<()> {
+    check_links(&setup.links, ports)?;
+    args.checks.find_programs()?;
+    args.hooks.find_programs()?;
+    link::check_formats(&setup.links, &setup.paths.data)
 }
 
 fn check_store(Setup { paths, trust, .. }: &Setup) -> Result<()> {

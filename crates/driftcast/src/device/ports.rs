@@ -1,5 +1,6 @@
 //! Whether a port could be bound, told from `/proc` where possible: to try it could take the port from a daemon that is starting.
 
+use std::fmt::Display;
 use std::fs;
 use std::io::ErrorKind;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
@@ -34,14 +35,20 @@ impl Ports {
         if !control::is_listening(data) {
             return Self { daemons_files: Some(Vec::new()) };
         }
-        let files_of = |pid: Pid| {
-            let entries = fs::read_dir(format!("/proc/{}/fd", pid.as_raw_nonzero())).into_iter().flatten().flatten();
-            entries.filter_map(|entry| entry.path().read_link().ok()).collect::<Vec<_>>()
-        };
         // A daemon keeps its directory open.
         let data = data.canonicalize().unwrap_or_default();
-        let files: Vec<_> = keeper::processes().map(files_of).filter(|files| files.contains(&data)).flatten().collect();
+        let files: Vec<_> = keeper::processes()
+            .map(Pid::as_raw_nonzero)
+            .map(files_of)
+            .filter(|files| files.contains(&data))
+            .flatten()
+            .collect();
         Self { daemons_files: Some(files).filter(|files| !files.is_empty()) }
+    }
+
+    /// For the daemon itself.
+    pub fn of_this_process() -> Self {
+        Self { daemons_files: Some(files_of("self")).filter(|files| !files.is_empty()) }
     }
 
     pub fn check(&self, protocol: Protocol, address: SocketAddr) -> Result<()> {
@@ -64,6 +71,11 @@ impl Ports {
         ensure!(!is_used || !self.daemons_files.as_ref().is_some_and(Vec::is_empty), "another program listens there");
         Ok(())
     }
+}
+
+fn files_of(process: impl Display) -> Vec<PathBuf> {
+    let entries = fs::read_dir(format!("/proc/{process}/fd")).into_iter().flatten().flatten();
+    entries.filter_map(|entry| entry.path().read_link().ok()).collect()
 }
 
 /// Fails if the machine lacks the address. Its port is left alone.

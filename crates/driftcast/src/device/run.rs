@@ -2,17 +2,20 @@
 
 use std::os::unix::fs::MetadataExt;
 
-use anyhow::Result;
-use driftcast_core::node::Config;
-use driftcast_core::statement::{Release, TrustFile};
+use anyhow::{Result, ensure};
+use driftcast_core::node::{Config, Node};
+use driftcast_core::statement::{FleetId, Release, TrustFile};
+use driftcast_store::locked;
 use tracing::{info, warn};
 
 use super::RunArgs;
+use super::check::check_reloadable;
 use super::owner::{MakesFloor, as_owner, is_roots_daemon, other_owner};
-use crate::daemon::{Setup, enforced_limit_bytes, memory_limit_bytes, retry};
-use crate::files;
+use super::ports::Ports;
+use crate::daemon::{Handle, Setup, enforced_limit_bytes, memory_limit_bytes, retry};
 use crate::services::checks::Checker;
-use crate::services::{Served, checks, hooks};
+use crate::services::{Served, checks, hooks, refuse_changes};
+use crate::{cli, files};
 
 pub fn run(args: RunArgs) -> Result<()> {
     let (setup, newest) = setup(&args)?;
@@ -27,28 +30,61 @@ pub fn run(args: RunArgs) -> Result<()> {
     as_owner(&setup.paths.clone(), MakesFloor(args.place.has_chosen(&setup.paths)), |_| serve(setup, newest, args))
 }
 
-fn serve(setup: Setup, newest: Vec<Release>, args: RunArgs) -> Result<()> {
-    let mirrors = args.mirrors.open(&setup, None)?;
+fn serve(setup: Setup, newest: Vec<Release>, mut args: RunArgs) -> Result<()> {
+    let (mirrors, fleet) = (args.mirrors.open(&setup, None)?, setup.trust.fleet());
     let mut daemon = Served::open_from(setup, newest, &args.api, args.hooks.clone())?;
     if args.battery {
         daemon.run_on_battery();
     }
     let checker = Checker::new(args.checks.clone(), &args.place.data);
     daemon.check_with(checker.clone());
-    let (data, handle) = (args.place.data.clone(), daemon.handle());
-    let saved = vec![checks::settings_path(&data), hooks::list_path(&data)];
-    let remember = move || {
-        handle.lock_data()?;
-        args.checks.remember(&data)?;
-        args.hooks.remember(&data)
-    };
-    let _saved =
-        retry::keep_made("for now, other commands do not know this daemon's checks and hooks", saved, remember)?;
+    let mut saved = Some(remember(&args, daemon.handle())?);
     mirrors.start(&daemon.handle())?;
     info!("{} is ready", args.place.data.display());
-    let outcome = daemon.run();
+    let outcome = daemon.run(|running| {
+        let (new, Setup { config, links, .. }) = reread(&args, fleet)?;
+        // Only this step can still be refused, so it comes first.
+        locked(&running.tuner).change_links(links)?;
+        // A new class must find its check in place.
+        checker.change(new.checks.clone(), &new.keep.class);
+        locked(&running.tuner).change_classes(config.classes)?;
+        running.change_hooks(new.hooks.clone())?;
+        drop(saved.take());
+        saved = Some(remember(&new, running.handle.clone())?);
+        if std::mem::replace(&mut args, new).checks != args.checks {
+            running.handle.with_node(Node::check_again)?;
+        }
+        Ok(())
+    });
     checker.stop();
     outcome
+}
+
+fn remember(args: &RunArgs, daemon: Handle) -> Result<retry::Kept> {
+    let (data, checks, hooks) = (args.place.data.clone(), args.checks.clone(), args.hooks.clone());
+    let files = vec![checks::settings_path(&data), hooks::list_path(&data)];
+    retry::keep_made("for now, other commands do not know this daemon's checks and hooks", files, move || {
+        daemon.lock_data()?;
+        checks.remember(&data)?;
+        hooks.remember(&data)
+    })
+}
+
+/// The settings as they are now, if a daemon with the `old` ones can change to them.
+fn reread(old: &RunArgs, fleet: FleetId) -> Result<(RunArgs, Setup)> {
+    let new: RunArgs = cli::reread()?;
+    refuse_changes([
+        ("data or floor", (&new.place.data, &new.place.floor) == (&old.place.data, &old.place.floor)),
+        ("api", new.api.api == old.api.api),
+        ("mirror or serve", new.mirrors == old.mirrors),
+        ("storage-cap-mb", new.keep.storage_cap_mb == old.keep.storage_cap_mb),
+        ("memory-mb", new.memory_mb == old.memory_mb),
+        ("battery", new.battery == old.battery),
+    ])?;
+    let (setup, _) = setup(&new)?;
+    ensure!(setup.trust.fleet() == fleet, "{} is another fleet's", new.trust.display());
+    check_reloadable(&new, &setup, &Ports::of_this_process())?;
+    Ok((new, setup))
 }
 
 /// With the releases that the trust file lists.

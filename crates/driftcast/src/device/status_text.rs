@@ -27,7 +27,11 @@ impl Display for Overview {
         }
 
         let classes = status.classes.iter().map(|(name, class)| class_row(name.as_str(), class));
-        table(f, ["CLASS", "STATE", "VERSION", "AGE", "CONFIRMED", "NEWEST KNOWN", "PROGRESS"], classes)?;
+        table(
+            f,
+            ["CLASS", "STATE", "VERSION", "AGE", "CONFIRMED", "NEWEST KNOWN", "ACTIVE SINCE", "PROGRESS"],
+            classes,
+        )?;
         if status.classes.is_empty() {
             writeln!(f, "\nNo class has been heard of yet.")?;
         }
@@ -58,6 +62,8 @@ impl Overview {
         problems.extend(status.needs_upgrade.clone());
         problems.extend(status.storage_trouble.iter().map(|trouble| format!("storage: {trouble}")));
         problems.extend(self.report.floor_trouble.clone());
+        problems
+            .extend(self.report.refused_reload.iter().map(|why| format!("the daemon keeps its old settings: {why}")));
         for (name, class) in &status.classes {
             problems.extend(class.note.iter().map(|note| format!("{name}: {note}")));
             problems
@@ -82,7 +88,7 @@ impl Overview {
     }
 }
 
-fn class_row(name: &str, class: &ClassStatus) -> [String; 7] {
+fn class_row(name: &str, class: &ClassStatus) -> [String; 8] {
     let state = match class.state {
         ClassState::Current => "current",
         ClassState::Fetching => "fetching",
@@ -103,6 +109,7 @@ fn class_row(name: &str, class: &ClassStatus) -> [String; 7] {
         cell(age(class.age_s, span)),
         cell(age(class.confirmed_age_s, ago)),
         cell(class.newest_version),
+        cell(age(class.active_since_unix_s, date)),
         cell(class.progress.map(|progress| format!("{} of {}", size(progress.have_bytes), size(progress.total_bytes)))),
     ]
 }
@@ -137,6 +144,10 @@ fn cell(value: Option<impl Display>) -> String {
 
 fn size(bytes: u64) -> String {
     ByteSize(bytes).display().si().to_string()
+}
+
+fn date(unix_s: f64) -> String {
+    humantime::format_rfc3339_seconds(std::time::UNIX_EPOCH + std::time::Duration::from_secs(unix_s as u64)).to_string()
 }
 
 fn ago(seconds: f64) -> String {

@@ -10,7 +10,7 @@ use clap::Args;
 use driftcast_core::node::Node;
 use driftcast_core::parcel::Parcel;
 use driftcast_issuer::{Feed, Heard, Issuer, IssuerError, STATE_FORMAT, relay_config};
-use driftcast_store::{RealDisk, Store};
+use driftcast_store::{RealDisk, Store, locked};
 use serde::Deserialize;
 use tracing::{info, warn};
 
@@ -18,8 +18,8 @@ use super::Place;
 use super::status::{alarms, describe_losses, doubts, is_in_doubt, is_lost, is_suspect, note_lost};
 use crate::daemon::control::{self, Request};
 use crate::daemon::{Clock, Handle, IssuerReport, Setup};
-use crate::link::{Direction, LinkArgs};
-use crate::services::{ApiArgs, Served, hooks::HookArgs};
+use crate::link::{Direction, LinkArgs, LinkSpec};
+use crate::services::{ApiArgs, Served, hooks::HookArgs, refuse_changes};
 
 /// Each look is one read of a small file.
 const NEWS_PERIOD: Duration = Duration::from_millis(25);
@@ -60,15 +60,18 @@ impl RunArgs {
         // It activates nothing, so its floor guards nothing. On a full disk it can run without one.
         let _ = Store::enrol(&RealDisk, &paths, &trust);
         let feed = Arc::new(Feed::new(issuer));
-        let has_two_way_link = links.iter().any(|link| link.direction == Direction::Both);
+        let is_shared = feed.issuer().shared_address().is_some();
+        let needs_receipts =
+            |links: &[LinkSpec]| is_shared && links.iter().any(|link| link.direction == Direction::Both);
+        let keeps_receipts = needs_receipts(&links);
         let setup = Setup { paths, trust, config: relay_config(), links };
         let mirrors = self.mirrors.open(&setup, feed.issuer().shared_address().as_deref())?;
         let daemon = Served::open(setup, &self.api, HookArgs::default())?;
 
         // Each has a thread, so that a heartbeat's stamp never holds up a release. They end with the process:
         // whatever they are doing is safe to cut short.
-        let (is_shared, mut clock) = (feed.issuer().shared_address().is_some(), Clock::default());
-        if is_shared && has_two_way_link {
+        let mut clock = Clock::default();
+        if keeps_receipts {
             control::keep_receipts(&daemon.handle());
         }
         let period = if is_shared { SHARED_NEWS_PERIOD } else { NEWS_PERIOD };
@@ -81,7 +84,20 @@ impl RunArgs {
         listen(feed, daemon.handle())?;
         mirrors.start(&daemon.handle())?;
         info!("{} is ready", self.place.issuer.display());
-        daemon.run()
+        daemon.run(|running| {
+            let new: Self = crate::cli::reread()?;
+            refuse_changes([
+                ("issuer", new.place.issuer == self.place.issuer),
+                ("api", new.api.api == self.api.api),
+                ("mirror or serve", new.mirrors == self.mirrors),
+            ])?;
+            let links = new.links.specs(!new.mirrors.is_empty())?;
+            locked(&running.tuner).change_links(links.clone())?;
+            if needs_receipts(&links) {
+                control::keep_receipts(&running.handle);
+            }
+            Ok(())
+        })
     }
 }
 

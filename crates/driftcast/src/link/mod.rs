@@ -162,6 +162,7 @@ trait Transport: Send {
 
 /// One open `--link`.
 pub struct Link {
+    spec: LinkSpec,
     transport: Box<dyn Transport>,
     accounts: Accounts,
     burst: Burst,
@@ -187,7 +188,8 @@ impl Link {
             Medium::Program { socket } => program::Programs::new(socket).map(|programs| Box::new(programs) as _),
         };
         let transport = transport.with_context(|| format!("cannot open link {spec}"))?;
-        Ok(Self { transport, accounts: Accounts::new(spec, data, now)?, burst: Burst::default(), is_behind: false })
+        let accounts = Accounts::new(spec.clone(), data, now)?;
+        Ok(Self { spec, transport, accounts, burst: Burst::default(), is_behind: false })
     }
 
     /// Opens what is closed. Call it every second, and when the network has changed.
@@ -246,6 +248,17 @@ impl Link {
         let (report, idle_peers) = (self.accounts.report(now), self.transport.idle_peers());
         let peers = report.peers + idle_peers;
         TransportReport { up: self.transport.is_up(), named_peer_answers, peers, idle_peers, ..report }
+    }
+
+    /// What it was opened with.
+    pub fn spec(&self) -> &LinkSpec {
+        &self.spec
+    }
+
+    /// As [`Self::close`], while the node runs on.
+    pub fn remove(self, node: &mut Node, now: Now) {
+        self.accounts.leave(node, now);
+        self.close(now);
     }
 
     /// Records exactly what was spent, before a clean stop.

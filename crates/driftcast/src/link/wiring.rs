@@ -18,7 +18,8 @@ use super::{Direction, LinkSpec, PROBLEM_SEPARATOR, Transport, TransportReport};
 /// What a link keeps whatever its medium.
 pub struct Accounts {
     spec: LinkSpec,
-    /// The core links that may send.
+    opened: BTreeSet<LinkId>,
+    /// Those of the core links that may send.
     outlets: BTreeSet<LinkId>,
     /// Outlets whose place in `turns` may be out of date.
     stale: BTreeSet<LinkId>,
@@ -45,6 +46,7 @@ impl Accounts {
     pub fn new(mut spec: LinkSpec, data: &FilePath, now: Now) -> Result<Self> {
         spec.mtu = budget::largest_frame(&spec);
         Ok(Self {
+            opened: BTreeSet::new(),
             outlets: BTreeSet::new(),
             stale: BTreeSet::new(),
             turns: Turns::default(),
@@ -115,6 +117,12 @@ impl Accounts {
             problem: Some(problems.collect::<Vec<_>>().join(PROBLEM_SEPARATOR)).filter(|text| !text.is_empty()),
             ..self.report.clone()
         }
+    }
+
+    /// Gives back all that the link has of a node which runs on.
+    pub fn leave(&self, node: &mut Node, now: Now) {
+        self.opened.iter().for_each(|link| node.remove_link(*link));
+        node.ask_for_room(now, &self.spec.label(), 0);
     }
 
     pub fn close(self, now: Now) {
@@ -199,6 +207,7 @@ impl Wiring<'_> {
         };
         let (rate_bps, mtu) = (spec.rate_bps.min(medium.rate_bps), spec.mtu.min(medium.mtu));
         let link = self.node.add_link(self.now, LinkConfig { kind, rate_bps, mtu, ..medium });
+        self.accounts.opened.insert(link);
         self.node.serve(link, spec.listeners);
         if spec.relays_all {
             self.node.relay_all(link);
@@ -213,6 +222,7 @@ impl Wiring<'_> {
     }
 
     pub fn close(&mut self, link: LinkId) {
+        self.accounts.opened.remove(&link);
         self.accounts.outlets.remove(&link);
         self.accounts.stale.remove(&link);
         self.accounts.silences.remove(&link);

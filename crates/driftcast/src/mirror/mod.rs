@@ -24,7 +24,7 @@ use crate::daemon::{Handle, Setup};
 /// How the name of each mirror begins, among the links of a report.
 pub const NAME_START: &str = "mirror ";
 
-#[derive(Debug, Args)]
+#[derive(Debug, PartialEq, Args)]
 pub struct MirrorArgs {
     /// Keep a mirror for https:// links in a directory or at s3://BUCKET/PREFIX; repeat for more
     #[arg(long, value_name = "PLACE")]

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -14,7 +14,7 @@ use clap::Args;
 use driftcast_core::statement::Release;
 use driftcast_core::{ClassName, Version, is_cancelled};
 use driftcast_store::disk::if_present;
-use driftcast_store::{BundleCheck, Summed};
+use driftcast_store::{BundleCheck, Summed, locked};
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncReadExt;
 use tokio::sync::watch;
@@ -106,7 +106,7 @@ pub fn rejections(data: &Path) -> BTreeMap<ClassName, Rejection> {
 
 /// Runs the checks for a store.
 pub struct Checker {
-    args: CheckArgs,
+    args: Mutex<CheckArgs>,
     data: PathBuf,
     /// Each check that is running has a receiver.
     stopping: watch::Sender<bool>,
@@ -114,7 +114,19 @@ pub struct Checker {
 
 impl Checker {
     pub fn new(args: CheckArgs, data: &Path) -> Arc<Self> {
-        Arc::new(Self { args, data: data.into(), stopping: watch::Sender::new(false) })
+        Arc::new(Self { args: args.into(), data: data.into(), stopping: watch::Sender::new(false) })
+    }
+
+    /// Takes the checks of `args`. The old check of a class that is no longer `taken` stays, since a bundle may be on its
+    /// way to it. `taken` is empty for all.
+    pub fn change(&self, mut args: CheckArgs, taken: &[ClassName]) {
+        let mut own = locked(&self.args);
+        args.check.extend(own.check.drain(..).filter(|old| !taken.is_empty() && !taken.contains(&old.class)));
+        *own = args;
+    }
+
+    fn check_of(&self, class: &ClassName) -> Option<Program> {
+        locked(&self.args).check.iter().find(|check| check.class == *class).cloned()
     }
 
     /// Kills the checks that are running. They reject nothing.
@@ -134,7 +146,8 @@ impl Checker {
             let _ = tokio::io::copy(&mut output, &mut tokio::io::sink()).await;
         };
         let verdict = {
-            let ended = running.succeeds_within(self.args.check_timeout);
+            let time_limit = locked(&self.args).check_timeout;
+            let ended = running.succeeds_within(time_limit);
             tokio::pin!(listen, ended);
             tokio::select! {
                 () = &mut listen => ended.await,
@@ -168,12 +181,12 @@ impl Checker {
 
 impl BundleCheck for Checker {
     fn covers(&self, class: &ClassName) -> bool {
-        self.args.check.iter().any(|check| check.class == *class)
+        self.check_of(class).is_some()
     }
 
     fn run(&self, release: &Release, file: &Path) -> Result<(), String> {
-        let Some(check) = self.args.check.iter().find(|check| check.class == release.class) else { return Ok(()) };
-        let verdict = self.judge(check, release, file).map_err(|error| format!("{error:#}"));
+        let Some(check) = self.check_of(&release.class) else { return Ok(()) };
+        let verdict = self.judge(&check, release, file).map_err(|error| format!("{error:#}"));
         // The node knows the verdict too, so a record that cannot be written matters only after a restart.
         let record = folder(&self.data).join(release.class.as_str());
         // An urgent version is tried again although a later one is known, whose verdict status must still show.

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc::RecvTimeoutError;
 use std::time::Duration;
 
-use driftcast_core::node::{Event, Status};
+use driftcast_core::node::{ClassState, Event, Status};
 use driftcast_core::statement::OpaClass;
 use driftcast_core::{ClassName, Version};
 use driftcast_store::Paths;
@@ -49,7 +49,7 @@ impl Device {
     ///
     /// `dropped` are classes that a hook or OPA has had, and that are no longer taken. A node that has lost its floor does not
     /// know that it had them, so they are removed with no version.
-    pub fn follow(handle: Handle, paths: Paths, dropped: Vec<ClassName>) -> io::Result<Self> {
+    pub fn follow(handle: Handle, paths: Paths, mut dropped: Vec<ClassName>) -> io::Result<Self> {
         let (publish, active) = watch::channel(BTreeMap::new());
         let device = Self { active, data: paths.data.clone(), handle: handle.clone() };
         let (events, watchdog) = (handle.subscribe(), systemd::Watchdog::new());
@@ -60,6 +60,8 @@ impl Device {
                 let pause = if answer.is_ok() { watchdog.interval() } else { Duration::ZERO };
                 if let Ok(status) = answer {
                     watchdog.feed();
+                    // A reload may have had one of them taken again.
+                    dropped.retain(|class| status.classes.get(class).is_none_or(|it| it.state == ClassState::Relaying));
                     known = active_bundles(status, &known, &paths);
                     for class in &dropped {
                         known

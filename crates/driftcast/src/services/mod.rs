@@ -12,20 +12,21 @@ mod program;
 mod systemd;
 
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, ToSocketAddrs};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use driftcast_core::ClassName;
 use driftcast_core::statement::Release;
 use driftcast_store::Paths;
 use sd_notify::NotifyState;
 
 use self::device::{Active, Device};
-use self::hooks::HookArgs;
-use crate::daemon::{Daemon, Handle, Setup};
-use crate::process::StopSignals;
+use self::hooks::{HookArgs, Hooks};
+use crate::daemon::{Daemon, Handle, Setup, Tuner};
+use crate::process::{Hangups, StopSignals};
 
 #[derive(Debug, Args)]
 pub struct ApiArgs {
@@ -52,7 +53,43 @@ pub fn duration(text: &str) -> Result<Duration> {
 /// A daemon with its services.
 pub struct Served {
     daemon: Daemon,
+    hangups: Hangups,
+    running: Running,
+}
+
+/// What a reload can change.
+pub struct Running {
+    pub tuner: Arc<Mutex<Tuner>>,
+    pub handle: Handle,
+    paths: Paths,
+    /// As [`Device::follow`] takes them.
+    dropped: Vec<ClassName>,
+    device: Option<Device>,
+    hooks: Option<Hooks>,
     threads: Vec<JoinHandle<()>>,
+}
+
+impl Running {
+    /// A hook that stays the same is neither cut short nor run again.
+    pub fn change_hooks(&mut self, args: HookArgs) -> Result<()> {
+        if let Some(hooks) = &self.hooks {
+            hooks.change(args);
+            return Ok(());
+        }
+        args.announce(&self.paths.data, &self.handle);
+        if !args.is_empty() {
+            let (hooks, thread) = Hooks::start(args, self.device()?)?;
+            self.hooks = Some(hooks);
+            self.threads.push(thread);
+        }
+        Ok(())
+    }
+
+    fn device(&mut self) -> Result<Device> {
+        let follow = || Device::follow(self.handle.clone(), self.paths.clone(), self.dropped.clone());
+        let device = self.device.take().map_or_else(follow, Ok)?;
+        Ok(self.device.insert(device).clone())
+    }
 }
 
 impl Served {
@@ -68,20 +105,22 @@ impl Served {
         let paths = Paths { data: std::path::absolute(&setup.paths.data)?, ..setup.paths.clone() };
         hooks::check_formats(&paths.data)?;
         let signals = StopSignals::claim_process().context("cannot watch for signals")?;
+        let hangups = Hangups::claim().context("cannot watch for signals")?;
         let (memory_bytes, taken) = (setup.config.memory_bytes, setup.config.classes.clone());
         let daemon = Daemon::open_from(setup, newest)?;
         signals.forward_to(daemon.handle())?;
-        hooks.announce(&paths.data, &daemon.handle());
         listener.iter().for_each(|_| daemon.handle().start_counting());
-        let mut threads = Vec::new();
-        if listener.is_some() || !hooks.is_empty() || systemd::is_listening() {
-            let used = hooks::recorded_classes(&paths.data).chain(api::opa::asked_classes(&paths.data));
-            let dropped = used.filter(|class| taken.as_ref().is_some_and(|taken| !taken.contains(class))).collect();
-            let device = Device::follow(daemon.handle(), paths, dropped)?;
-            threads.extend((!hooks.is_empty()).then(|| hooks.start(device.clone())).transpose()?);
-            threads.push(start(listener, device, memory_bytes)?);
+        let used = hooks::recorded_classes(&paths.data).filter(|class| hooks.covers(class));
+        let used = used.chain(api::opa::asked_classes(&paths.data));
+        let dropped = used.filter(|class| taken.as_ref().is_some_and(|taken| !taken.contains(class))).collect();
+        let (tuner, handle) = (daemon.tuner.clone(), daemon.handle());
+        let mut running = Running { tuner, handle, paths, dropped, device: None, hooks: None, threads: Vec::new() };
+        running.change_hooks(hooks)?;
+        if listener.is_some() || systemd::is_listening() {
+            let thread = start(listener, running.device()?, memory_bytes)?;
+            running.threads.push(thread);
         }
-        Ok(Self { daemon, threads })
+        Ok(Self { daemon, hangups, running })
     }
 
     /// See [`Daemon::check_with`].
@@ -99,11 +138,28 @@ impl Served {
     }
 
     /// Runs until the daemon has stopped, and any hook that was under way has been ended.
-    pub fn run(self) -> Result<()> {
-        let outcome = self.daemon.run();
-        self.threads.into_iter().for_each(|thread| drop(thread.join()));
+    /// `reload` is called at each SIGHUP, and must change nothing if it fails.
+    pub fn run(self, mut reload: impl FnMut(&mut Running) -> Result<()> + Send) -> Result<()> {
+        let Self { daemon, hangups, mut running } = self;
+        let reload = || {
+            let refusal = reload(&mut running).err().map(|error| program::one_line(format!("{error:#}").as_bytes()));
+            match &refusal {
+                Some(why) => tracing::error!("the daemon keeps its old settings: {why}"),
+                None => tracing::info!("the settings are reloaded"),
+            }
+            running.handle.tell_of_reload(refusal);
+        };
+        let outcome = hangups.serve_during(reload, || daemon.run());
+        running.threads.into_iter().for_each(|thread| drop(thread.join()));
         outcome
     }
+}
+
+/// Refuses a reload that changes any of these settings, each of which comes with whether it is the same.
+pub fn refuse_changes<const N: usize>(settings: [(&str, bool); N]) -> Result<()> {
+    let changed: Vec<_> = settings.into_iter().filter_map(|(name, is_same)| (!is_same).then_some(name)).collect();
+    ensure!(changed.is_empty(), "only a restart can change {}", changed.join(", "));
+    Ok(())
 }
 
 fn listen(address: SocketAddr) -> Result<TcpListener> {

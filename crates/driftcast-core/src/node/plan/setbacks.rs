@@ -104,6 +104,10 @@ impl Setbacks {
         earlier.is_none()
     }
 
+    pub fn forget_rejections(&mut self) {
+        self.rejections.clear();
+    }
+
     pub fn rejection(&self, release: &Release) -> Option<&Rejection> {
         self.rejections.get(&(release.class.id(), release.version))
     }

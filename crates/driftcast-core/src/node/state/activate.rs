@@ -115,6 +115,8 @@ impl State {
         self.files.stored(now.uptime, &mut self.agenda);
         self.files.save_put_off_notes(now.uptime, &self.catalog, &self.clock, &mut self.agenda);
         self.report_active(&release);
+        // The class may have been dropped while the job ran.
+        self.drop_untaken();
         self.replan(now);
     }
 

@@ -27,15 +27,39 @@ impl State {
     /// Takes the bundles of classes that are no longer taken out of use, and goes on with those that could not be read.
     pub(super) fn begin_upkeep(&mut self, now: Uptime, unread: &[ClassName]) {
         for (id, class) in &mut self.catalog.classes {
-            let is_unread = unread.contains(&class.name);
-            if class.takes && is_unread {
+            if unread.contains(&class.name) {
                 class.work.unread_since = Some(now);
-                self.upkeep.unchecked.insert(*id);
-            } else if !class.takes && (class.active.take().is_some_and(|active| !active.retires) || is_unread) {
+                self.upkeep.unchecked.extend(class.takes.then_some(*id));
+            }
+        }
+        self.drop_untaken();
+    }
+
+    /// Changes [`Config::classes`](crate::node::Config::classes), with the same result as a start with them.
+    pub fn take_classes(&mut self, classes: Option<BTreeSet<ClassName>>) {
+        self.config.classes = classes;
+        let Self { catalog, config, clock, .. } = self;
+        config.classes.iter().flatten().for_each(|name| _ = catalog.entry(name, config));
+        catalog.classes.values_mut().for_each(|class| class.follow(config));
+        catalog.refresh();
+        catalog.vouch(clock);
+        self.drop_untaken();
+        self.agenda.plan_is_stale = true;
+    }
+
+    pub(super) fn drop_untaken(&mut self) {
+        for class in self.catalog.classes.values_mut().filter(|class| !class.takes) {
+            let is_unread = class.work.unread_since.take().is_some();
+            if class.active.take().is_some_and(|active| !active.retires) || is_unread {
                 self.upkeep.is_untidy = true;
                 self.upkeep.events.push(Event::Retired { class: class.name.clone() });
             }
         }
+    }
+
+    pub fn check_again(&mut self) {
+        self.setbacks.forget_rejections();
+        self.agenda.plan_is_stale = true;
     }
 
     /// Starts whatever is due. Call it after any input.

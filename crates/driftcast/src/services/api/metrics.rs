@@ -23,6 +23,9 @@ const DEVICE: &[Column<Overview>] = &[
     ("floor_trouble", "1 if the next start will withdraw every bundle", |all| {
         Some(all.report.floor_trouble.is_some().into())
     }),
+    ("reload_refused", "1 if the last SIGHUP left the old settings in force", |all| {
+        Some(all.report.refused_reload.is_some().into())
+    }),
     ("heartbeat_age_seconds", "Age of the newest heartbeat", |all| all.report.status.heartbeat_age_s),
     ("neighbours", "Neighbours heard lately, on all links", |all| Some(all.neighbours().into())),
     ("storage_used_bytes", "Bytes that count against the cap", |all| Some(all.report.storage_used_bytes as f64)),
@@ -48,6 +51,7 @@ const CLASS: &[Column<ClassStatus>] = &[
     }),
     ("bundle_version", "The active version", |class| Some(class.version?.0 as f64)),
     ("bundle_age_seconds", "Time since the active version was issued", |class| class.age_s),
+    ("bundle_active_since_seconds", "When the bundle became active, in Unix time", |class| class.active_since_unix_s),
     ("bundle_confirmed_age_seconds", "Time since it was last known to be the newest", |class| class.confirmed_age_s),
     ("bundle_missing_bytes", "Bytes still to fetch for the newest release", |class| {
         let missing = class.progress.map(|progress| (progress.total_bytes - progress.have_bytes) as f64);

@@ -2,16 +2,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use driftcast_core::node::{ClassState, ClassStatus};
 use driftcast_core::{ClassName, Version};
+use driftcast_store::Paths;
 use serde::Serialize;
 
 use crate::daemon::{HookRecord, HookState, OpaFault, Report};
 use crate::services::api::opa;
 use crate::services::{checks, hooks};
 use crate::words::span;
+
+/// How far two clocks may differ and both count as right.
+const CLOCK_SLACK_S: f64 = 60.0;
 
 /// What `device status --json` prints and the API's `/status` serves.
 #[derive(Serialize)]
@@ -35,6 +39,9 @@ impl Overview {
             if let Some(class) = report.status.classes.get_mut(&name).filter(is_it).filter(is_awaited) {
                 (class.state, class.note) = (ClassState::Rejected, Some(rejection.reason));
             }
+        }
+        for (name, class) in &mut report.status.classes {
+            class.active_since_unix_s = active_since(&Paths::beside(data).active(name), class);
         }
         let opa_faults = report.opa_faults.take().unwrap_or_else(|| opa::saved_faults(data, &report.status));
         let mut retired_in_opa: BTreeSet<_> = opa_faults.keys().cloned().collect();
@@ -126,4 +133,11 @@ impl Overview {
         let hook_faults = self.hooks.keys().filter_map(hook_fault);
         self.taken_classes().filter_map(fault).chain(hook_faults).chain(self.opa_problems()).collect()
     }
+}
+
+/// The time of the bundle's `file`, unless the clock that set it was plainly wrong, as one is after a boot with no battery.
+fn active_since(file: &Path, class: &ClassStatus) -> Option<f64> {
+    let unix_s = |time: SystemTime| Some(time.duration_since(UNIX_EPOCH).ok()?.as_millis() as f64 / 1000.0);
+    let possible = class.issued_unix_s? - CLOCK_SLACK_S..=unix_s(SystemTime::now())? + CLOCK_SLACK_S;
+    unix_s(file.metadata().ok()?.modified().ok()?).filter(|since| possible.contains(since))
 }

@@ -17,6 +17,8 @@ use clap::Args;
 use driftcast_core::ClassName;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
 use tokio::net::unix::pipe;
+use tokio::sync::watch;
+use tokio::task::AbortHandle;
 use tokio::time::timeout;
 
 pub use self::record::{check_formats, read_all};
@@ -64,32 +66,60 @@ impl HookArgs {
 
     /// Has the daemon report these hooks, and forgets any others.
     pub(super) fn announce(&self, data: &Path, daemon: &Handle) {
-        record::retain(data, |class| self.hook.iter().any(|hook| hook.class == *class));
-        daemon.tell_of_hooks(
-            self.hook.iter().map(|hook| (hook.class.clone(), record::shown(data, hook))).collect::<Vec<_>>(),
-        );
+        record::retain(data, |class| self.covers(class));
+        daemon
+            .tell_of_all_hooks(self.hook.iter().map(|hook| (hook.class.clone(), record::shown(data, hook))).collect());
     }
 
-    /// The hooks have a thread of their own, since their records and programs may be on a disk that has stalled.
+    pub(super) fn covers(&self, class: &ClassName) -> bool {
+        self.hook.iter().any(|hook| hook.class == *class)
+    }
+}
+
+/// The hooks of a daemon.
+pub(super) struct Hooks(watch::Sender<HookArgs>);
+
+impl Hooks {
+    /// They have a thread of their own, since their records and programs may be on a disk that has stalled.
     /// It ends when the daemon begins to stop, and so do the runs that are under way.
-    pub(super) fn start(self, mut device: Device) -> io::Result<JoinHandle<()>> {
+    pub fn start(args: HookArgs, device: Device) -> io::Result<(Self, JoinHandle<()>)> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        for hook in self.hook {
-            runtime.spawn(follow(hook, self.hook_timeout, device.clone()));
+        let ((sender, args), mut active) = (watch::channel(args), device.active.clone());
+        runtime.spawn(supervise(args, device));
+        let until_stop = async move { while active.changed().await.is_ok() {} };
+        Ok((Self(sender), thread::Builder::new().name("hooks".into()).spawn(move || runtime.block_on(until_stop))?))
+    }
+
+    pub fn change(&self, args: HookArgs) {
+        self.0.send_replace(args);
+    }
+}
+
+/// Keeps one task for each hook that `args` has.
+async fn supervise(mut args: watch::Receiver<HookArgs>, device: Device) -> Option<()> {
+    let (mut tasks, mut wanted) = (Vec::<(Program, AbortHandle)>::new(), args.borrow_and_update().clone());
+    loop {
+        tasks.extract_if(.., |(hook, _)| !wanted.hook.contains(hook)).for_each(|(_, task)| task.abort());
+        for hook in wanted.hook {
+            if tasks.iter().all(|(running, _)| *running != hook) {
+                tasks.push((hook.clone(), tokio::spawn(follow(hook, args.clone(), device.clone())).abort_handle()));
+            }
         }
-        let until_stop = async move { while device.active.changed().await.is_ok() {} };
-        thread::Builder::new().name("hooks".into()).spawn(move || runtime.block_on(until_stop))
+        args.changed().await.ok()?;
+        wanted = args.borrow_and_update().clone();
+        wanted.announce(&device.data, &device.handle);
     }
 }
 
 /// Runs the hook whenever it is due, one run at a time, until the daemon stops.
-async fn follow(hook: Program, time_limit: Duration, device: Device) -> Option<()> {
+async fn follow(hook: Program, args: watch::Receiver<HookArgs>, device: Device) -> Option<()> {
     let (mut changes, class) = (device.active.clone(), &hook.class);
     let mut last = record::last(&device.data, &hook);
     loop {
         let active = changes.wait_for(|all| all.contains_key(class)).await.ok()?[class].clone();
         let mut record = HookRecord::following(last, &hook, active.version, &active.file);
         if record.state != HookState::Succeeded {
+            let time_limit = args.borrow().hook_timeout;
             attempt(&hook, &active, time_limit, &device, &mut record).await;
         }
         let pause = match record.state {
