@@ -10,6 +10,8 @@ use super::fault::{Fault, FaultKind};
 use crate::replica::attestation::{Attestation, LineKind};
 use crate::replica::line::Line;
 
+const REVOKED: &str = "its key was revoked";
+
 /// A line whose attestation a key has signed, by itself or with a later line.
 pub(super) struct Attested<'a> {
     pub at: usize,
@@ -33,9 +35,11 @@ pub(super) struct Evidence<'a> {
     places: BTreeSet<(ClassId, Version, usize)>,
     /// The keys whose releases the log has, in hexadecimal.
     keys: BTreeSet<&'a str>,
-    /// The log says, under a signature, that it may lack releases below this: it was begun afresh or restored, or a
-    /// thief had the key.
+    /// The log says, under a signature, that it may lack releases below this: it was begun afresh or restored.
     whole_from: Version,
+    /// The last revocation of keys. It excuses only what a thief can have signed, since a panel's release keeps the
+    /// version with which it was proposed, and may be logged afterwards.
+    revoked_at: Version,
     /// The highest version from before the upgrade. Nothing says whether an earlier program had lost lines.
     upgraded_at: Version,
     /// The releases of which a line says that they were made elsewhere.
@@ -56,6 +60,7 @@ impl<'a> Evidence<'a> {
             places: records().map(|(at, record)| (record.class.id(), record.version, at)).collect(),
             keys: lines.iter().filter_map(|line| line.record.key.as_deref()).collect(),
             whole_from: Version::NONE,
+            revoked_at: Version::NONE,
             upgraded_at,
             heard: BTreeSet::new(),
             borne_out: BTreeSet::new(),
@@ -73,8 +78,11 @@ impl<'a> Evidence<'a> {
                 let text = "the issuer was restored or rebuilt, and may have forgotten lines";
                 self.remarks.push(format!("before line {}, {text}", at + 1));
             }
-            if is_restored || attestation.after.is_empty() || attestation.kind == LineKind::Revocation {
+            if is_restored || attestation.after.is_empty() {
                 self.whole_from = self.whole_from.max(self.lines[at].record.version);
+            }
+            if attestation.kind == LineKind::Revocation {
+                self.revoked_at = self.revoked_at.max(self.lines[at].record.version);
             }
             self.borne_out.extend(attestation.verified.iter().filter_map(|hash| self.chain.places.get(hash)));
             let stripped = attestation.stripped.iter().filter_map(|hash| self.chain.places.get(hash));
@@ -134,6 +142,7 @@ impl<'a> Evidence<'a> {
             Witness::History => None,
             _ if !self.belongs_here(release) => Some("its key keeps a log of its own"),
             Witness::TrustFile if is_later => Some("it is later than this log's end"),
+            _ if version < self.revoked_at && !self.trust.upholds(release) => Some(REVOKED),
             _ => self.excuse(class, version, release.lineage.is_attested),
         };
         self.lack(class, version, &has, excuse);
@@ -155,10 +164,11 @@ impl<'a> Evidence<'a> {
     /// A heartbeat lists the classes that its device does not carry too.
     pub fn hear_heartbeat(&mut self, heartbeat: &HeartbeatBody) {
         let confirmed = heartbeat.newest.iter().filter(|it| **it != Listing::announcing(it.class, it.version));
+        let revoked = (heartbeat.counter.epoch() < self.revoked_at.epoch()).then_some(REVOKED);
         for &Listing { class, version, .. } in confirmed {
             if self.is_issuers() && self.lines_of(class, version).next().is_none() {
                 let has = format!("the parcel's heartbeat confirms a version {version}");
-                self.lack(class, version, &has, self.excuse(class, version, false));
+                self.lack(class, version, &has, revoked.or(self.excuse(class, version, false)));
             }
         }
     }
@@ -173,7 +183,7 @@ impl<'a> Evidence<'a> {
 
     fn excuse(&self, class: ClassId, version: Version, was_attested: bool) -> Option<&'static str> {
         if version < self.whole_from {
-            Some("it is from before the log was begun, the issuer was restored or its key was revoked")
+            Some("it is from before the log was begun, or the issuer was restored")
         } else if version < self.upgraded_at && !was_attested {
             Some("it is from before the upgrade")
         } else {

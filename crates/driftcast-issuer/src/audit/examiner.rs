@@ -124,12 +124,16 @@ impl<'a> Examiner<'a> {
         }
     }
 
-    /// An earlier program logs no root, so one without a line is no fault.
+    /// An earlier program logs no root, so one without a line is no fault. But it makes none with a panel,
+    /// so the log must not end before such a one.
     fn check_roots(&mut self, parcel: &[Statement]) {
         let (Trail { header, lines }, trust) = (self.trail, self.roots.of_fleet());
         let carried = parcel.iter().filter(|it| it.head().kind == Kind::Root).map(|it| it.head().version.epoch());
         let epoch = carried.max().unwrap_or(0).min(trust.epoch());
-        if epoch as usize > header.roots.len() {
+        let has_panel =
+            trust.root_at(epoch).is_ok_and(|root| root.release_keys.iter().any(|listed| listed.panel().is_some()));
+        let ends_before = self.attested.iter().flat_map(|at| &lines[*at].attestation).all(|it| it.epoch < epoch);
+        if epoch as usize > header.roots.len() || (has_panel && ends_before) {
             let text =
                 format!("the parcel has the root of epoch {epoch}, so the log's end was cut off or is out of date");
             self.faults.push(Fault::new(FaultKind::Missing, &epoch.to_le_bytes(), text));

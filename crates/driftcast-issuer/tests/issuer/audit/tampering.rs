@@ -4,7 +4,10 @@ use driftcast_issuer::{Change, Content, Decision, Trail};
 use driftcast_store::FakeDisk;
 use serde_json::{Value, json};
 
-use super::{MANY, alarms, audit, edit_stored, export, noting, parcel, publish_as_earlier, publish_routinely, strip};
+use super::{
+    MANY, alarms, audit, edit_stored, export, noting, parcel, passes, publish_as_earlier, publish_routinely, strip,
+};
+use crate::support::panel::{People, submit};
 use crate::support::{Rig, class, noise, revocation};
 
 /// A log with two lines from before the upgrade, two that were made apart, and a rotation.
@@ -92,6 +95,22 @@ fn a_parcel_or_only_its_heartbeat_shows_any_end_that_was_cut_off() {
             assert_eq!(faults.is_empty(), kept == lines.len(), "{kept}");
         }
     }
+}
+
+#[test]
+fn a_parcel_shows_a_cut_of_a_root_with_no_repeats_or_of_a_release_that_was_approved_before_it() {
+    let rig = Rig::new(1);
+    let waiting = People::in_charge(&rig).prepare(&rig, &noise(1, 99), true);
+    let shows_cut = |carried: &[_]| {
+        let (header, lines) = rows(&rig);
+        passes(&rig, carried);
+        !audit(&rig, &forged(&header, &lines[..lines.len() - 1]), carried).faults.is_empty()
+    };
+    rig.rotate(&revocation());
+    let of_root = shows_cut(&parcel(&rig));
+    let release = submit(&rig, &waiting).statement().clone();
+    let of_release = [release, rig.issuer.heartbeat(rig.tick()).unwrap()].map(|it| shows_cut(&[it]));
+    assert_eq!((of_root, of_release), (true, [true; 2]));
 }
 
 #[test]
