@@ -52,7 +52,7 @@ def delays(record: list[Json]) -> dict[int, list[float]]:
         if it["event"] == "started" and it["device"].startswith("t")
     }
     found = {}
-    for release in (it for it in record if it["event"] == "published"):
+    for release in (it for it in record if it["event"] == "published" and it["t"] > 0):
         taken = dict.fromkeys(trucks, float("inf"))
         for it in record:
             is_of_class = (
@@ -92,6 +92,7 @@ def logistic(seen: Any, age_s: float) -> float:
 RIVALS = {
     "all since the release": window(1, 0),
     "the last half, or 5 minutes": window(1 / 2, 300),
+    "the last third, or 5 minutes": window(1 / 3, 300),
     "the last 5 minutes": window(0, 300),
     "the last 15 minutes": window(0, 900),
     "isotonic regression": isotonic,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::Node;
 use super::coverage::{Claim, Coverage, Digests, Gaps, Ledger};
-use super::link::standing;
+use super::link::{needy, standing};
 use crate::{Now, Version};
 
 impl Node {
@@ -44,6 +44,13 @@ impl Node {
             Some((*id, class.active_version(), rejected, class.lacks_urgent(newest.urgent)))
         });
         Gaps::new(gaps.collect())
+    }
+
+    /// Whether the device is at work on a release, and needs no more symbols for any.
+    pub fn is_finishing(&mut self) -> bool {
+        let view = self.state.for_links().0;
+        let is_at_work = !view.wanted.is_empty() || view.catalog.classes.values().any(|class| class.work.busy);
+        is_at_work && !needy(view).any(|(wanted, _)| !view.is_being_checked(wanted.id))
     }
 
     pub(super) fn follow_releases(&mut self, now: Now) {

@@ -103,7 +103,7 @@ impl Terms {
 impl Control {
     /// `None` if the frame is of another kind, or malformed.
     pub fn parse(frame: &[u8]) -> Option<Self> {
-        let frame = split_gaps(frame).map_or(frame, |(_, keepalive)| keepalive);
+        let frame = split_gaps(frame).map_or(frame, |(_, rest)| rest);
         let (&[kind, a, b, c, d, e, f, g, h], rest) = frame.split_first_chunk::<FRAME_BYTES>()?;
         let (cookie, id) = ([a, b, c, d, e, f, g, h], u32::from_be_bytes([a, b, c, d]));
         let received_bytes = u32::from_be_bytes([e, f, g, h]);
@@ -202,16 +202,16 @@ pub fn after_reply(frame: &[u8]) -> (bool, &[u8]) {
     rest.strip_prefix(&[ASKS]).map_or((false, rest), |rest| (true, rest))
 }
 
-/// Starts a frame with gaps. A keepalive must follow.
+/// Starts a frame with gaps. A keepalive or an acknowledgement must follow.
 pub fn write_gaps(gaps: &Gaps, out: &mut Vec<u8>) {
     out.push(GAPS);
     gaps.write(out);
 }
 
-/// The gaps that a frame starts with, and the keepalive after them.
+/// The gaps that a frame starts with, and what follows them.
 pub fn split_gaps(frame: &[u8]) -> Option<(Gaps, &[u8])> {
     let mut rest = frame.strip_prefix(&[GAPS])?;
-    Gaps::take(&mut rest).filter(|_| rest.first() == Some(&POLL)).map(|gaps| (gaps, rest))
+    Gaps::take(&mut rest).filter(|_| matches!(rest, [POLL | ACK, ..])).map(|gaps| (gaps, rest))
 }
 
 /// A counter may follow a keepalive's digest, and then a zero that says that a sender which is not quiet is metered.

@@ -102,6 +102,11 @@ impl Gaps {
         Self { named: all.into_iter().take(MAX_GAPS).map(gap).collect(), rest }
     }
 
+    /// Whether every release that the device knows and takes is active.
+    pub fn is_empty(&self) -> bool {
+        self.named.is_empty() && self.rest == Rest::Newest
+    }
+
     /// Whether a release has failed the device's check.
     pub fn has_rejection(&self) -> bool {
         self.named.iter().any(|gap| gap.rejected != Version::NONE)

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::statement::ReleaseBody;
 use crate::{ClassName, Version};
 
-/// Passers-by are judged over the last third of a release's age, or this long if that is more.
+/// Passers-by are judged over the last eighth of a release's age, or this long if that is more.
 const LEAST_WINDOW_S: u32 = 300;
 
 /// All that one gateway or roadside unit has counted.
@@ -100,7 +100,7 @@ impl Point {
 
     /// The sum of the passers-by that stand for the fleet at that age. The points must be in order.
     pub fn recent(passers: &[Self], age_s: u32) -> Counts {
-        let first_s = Self::step(age_s.saturating_sub(LEAST_WINDOW_S.max(age_s / 3))).start;
+        let first_s = Self::step(age_s.saturating_sub(LEAST_WINDOW_S.max(age_s / 8))).start;
         let from_first = &passers[passers.partition_point(|point| point.age_s < first_s)..];
         from_first.iter().take_while(|point| point.age_s <= age_s).map(|point| point.counts).sum()
     }

@@ -49,7 +49,7 @@ pub use self::stock::Stock;
 pub use self::template::{PeerFrame, PeerReport, Template};
 use self::tuning::Timing;
 use self::view::Context;
-pub use self::view::{Effects, View};
+pub use self::view::{Effects, View, needy};
 use self::wire::Peer;
 use super::LinkStatus;
 use super::agenda::News;

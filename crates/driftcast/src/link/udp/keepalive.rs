@@ -88,12 +88,12 @@ impl Keepalive {
     /// that a gateway would count. Most gaps close within seconds, and are then never told.
     pub fn notice_news(&mut self, wiring: &Wiring) {
         let news = self.teller.news(|| wiring.node().gaps()).filter(|_| !wiring.is_holding_back());
-        let pause_us = |is_of_rejection| match (self.is_crowded, is_of_rejection) {
-            (true, _) => fastrand::u64(TELLING_US.0..=TELLING_US.1),
-            (false, true) => 0,
-            (false, false) => SECOND_PAUSE_US,
-        };
-        self.tell_at = news.map(|it| self.tell_at.unwrap_or_else(|| wiring.now.uptime + pause_us(it)));
+        let now = wiring.now.uptime;
+        self.tell_at = news.map(|is_pressing| match (self.is_crowded, is_pressing) {
+            (true, _) => self.tell_at.unwrap_or_else(|| now + fastrand::u64(TELLING_US.0..=TELLING_US.1)),
+            (false, true) => now,
+            (false, false) => self.tell_at.unwrap_or(now + SECOND_PAUSE_US),
+        });
         if self.is_crowded && self.stated.0 != Terms::digest_of(wiring.node().digest()) {
             self.stated.1.get_or_insert_with(|| wiring.now.uptime + fastrand::u64(TELLING_US.0..=TELLING_US.1));
         }

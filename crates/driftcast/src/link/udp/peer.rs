@@ -131,6 +131,7 @@ impl Peer {
             [frame] => port.send(wiring, self.target(), frame, traffic)?,
             _ => frames.iter().try_for_each(|frame| port.queue(wiring, self.target(), frame, len, traffic))?,
         }
+        frames.iter().for_each(|frame| self.keepalive.teller.note_frame(frame, || wiring.node().gaps()));
         self.last_sent = traffic;
         self.is_owed_report |= traffic == Traffic::Urgent;
         self.flow.iter_mut().filter(|_| self.is_muted).for_each(Flow::count_pass);
@@ -197,11 +198,15 @@ impl Peer {
                 let link = self.open(wiring);
                 self.note_answer(wiring);
                 let traffic = wiring.deliver_pushed(link, &frame[control::PUSH_BYTES..]);
-                let ack = Control::Ack { token, digest: self.keepalive.state_digest(wiring) }.to_frame();
-                if self.pushes.note(wiring.now.uptime, token, index, count)
-                    && may_answer(wiring, ack.len() + self.overhead_bytes(), traffic)
-                {
-                    let _ = port.send(wiring, self.target(), &ack, traffic);
+                let digest = self.keepalive.state_digest(wiring);
+                if self.pushes.note(wiring.now.uptime, token, index, count) {
+                    let (mut ack, node) = (Vec::new(), wiring.node_mut());
+                    let gaps = self.keepalive.teller.acknowledge(|| (!node.is_finishing()).then(|| node.gaps()));
+                    gaps.inspect(|gaps| control::write_gaps(gaps, &mut ack));
+                    Control::Ack { token, digest }.write(&mut ack);
+                    if may_answer(wiring, ack.len() + self.overhead_bytes(), traffic) {
+                        let _ = port.send(wiring, self.target(), &ack, traffic);
+                    }
                 }
                 traffic
             }

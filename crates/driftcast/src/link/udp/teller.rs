@@ -1,12 +1,13 @@
 //! When a truck tells a gateway of its gaps: only once it has been asked, and then whenever they change. It has no I/O.
 
 use driftcast_core::node::Gaps;
+use driftcast_core::wire::{Part, parts};
 
 #[derive(Default)]
 pub struct Teller {
-    /// Whether the gateway has ever asked, and whether its last reply did.
+    /// Whether the gateway has ever asked, and whether the next keepalive must tell even if nothing has changed.
     is_counted: bool,
-    is_asked: bool,
+    is_owed: bool,
     /// What the gateway is known to have heard.
     heard: Option<Gaps>,
     /// What the last keepalive told, until that is answered.
@@ -17,21 +18,39 @@ impl Teller {
     /// A question that follows an answer waits for the next keepalive, so no gateway can draw them without end.
     pub fn hear_reply(&mut self, asks: bool) {
         self.heard = self.sent.take().or(self.heard.take().filter(|_| !asks));
-        (self.is_counted, self.is_asked) = (self.is_counted || asks, asks);
+        (self.is_counted, self.is_owed) = (self.is_counted || asks, self.is_owed || asks);
     }
 
-    /// `Some` if the gateway should soon be told, with whether a rejection has begun or ended.
+    /// `Some` if the gateway should soon be told, with whether that presses: a rejection, or the end of the last gap.
     pub fn news(&self, gaps: impl FnOnce() -> Gaps) -> Option<bool> {
         let told = self.sent.as_ref().or(self.heard.as_ref());
         let gaps = self.is_counted.then(gaps).filter(|gaps| told != Some(gaps))?;
-        Some(gaps.has_rejection() || told.is_some_and(Gaps::has_rejection))
+        Some(gaps.has_rejection() || (gaps.is_empty() && !self.is_owed))
     }
 
     /// What to tell with the keepalive that is being sent.
     pub fn send(&mut self, gaps: impl FnOnce() -> Gaps) -> Option<&Gaps> {
-        self.sent = self.is_counted.then(gaps).filter(|gaps| self.is_asked || self.heard.as_ref() != Some(gaps));
+        self.sent = self.is_counted.then(gaps).filter(|gaps| self.is_owed || self.heard.as_ref() != Some(gaps));
         self.heard.take_if(|_| self.sent.is_some());
+        self.is_owed = false;
         self.sent.as_ref()
+    }
+
+    /// What to tell with an acknowledgement, which would otherwise mean that the release is about to be active.
+    pub fn acknowledge(&mut self, gaps_if_fetching: impl FnOnce() -> Option<Gaps>) -> Option<Gaps> {
+        let gaps = self.is_counted.then(gaps_if_fetching)?.filter(|gaps| !gaps.is_empty())?;
+        (self.sent, self.heard, self.is_owed) = (None, None, false);
+        Some(gaps)
+    }
+
+    /// The gateway reads the node's adverts too, and the node does not always send one when its last gap closes.
+    pub fn note_frame(&mut self, frame: &[u8], gaps: impl FnOnce() -> Gaps) {
+        let Some(Part::Advert(advert)) = self.is_counted.then(|| parts(frame).nth(1)).flatten() else { return };
+        if advert.is_current != self.sent.as_ref().or(self.heard.as_ref()).is_some_and(Gaps::is_empty) {
+            (self.sent, self.heard) = (None, advert.is_current.then(gaps).filter(Gaps::is_empty));
+            // The advert may be lost.
+            self.is_owed = advert.is_current;
+        }
     }
 
     /// A probe tells nothing, so its reply does not show that the last keepalive came.

@@ -31,6 +31,13 @@ impl Site {
         (Self { fleet, gateway, at, links, _issuer }, daemon)
     }
 
+    fn open_with_api() -> (Self, Process, SocketAddr) {
+        let ((site, daemon), api) = (Self::open(), address());
+        daemon.stop();
+        let daemon = site.gateway.start_as(site.gateway.run_command(&site.links).arg(format!("--api={api}")));
+        (site, daemon, api)
+    }
+
     /// It has sent its last keepalive for longer than a test waits, and has no link at the gateway.
     fn idle_truck(&self, name: &str) -> (Device, Process, Balancer) {
         let (truck, nat_at, idle) = (self.fleet.device(name), address(), self.gateway.link_count("idle_peers"));
@@ -113,9 +120,7 @@ fn guests_that_hold_every_link_keep_nothing_from_an_idle_truck_or_a_new_one() {
 
 #[test]
 fn trucks_are_counted_while_guests_that_say_nothing_true_hold_every_link() {
-    let ((site, daemon), api) = (Site::open(), address());
-    daemon.stop();
-    let _daemon = site.gateway.start_as(site.gateway.run_command(&site.links).arg(format!("--api={api}")));
+    let (site, _daemon, api) = Site::open_with_api();
     let _truck = site.idle_truck("truck");
     admit_idlers(site.at, 17_000);
     site.revoke(1);
@@ -126,6 +131,17 @@ fn trucks_are_counted_while_guests_that_say_nothing_true_hold_every_link() {
         let [current, unknown] = ["current", "unknown"].map(|name| release["guests"][name].as_u64().unwrap());
         release["is_urgent"] == true && current == 1 && unknown >= 16_384
     });
+}
+
+#[test]
+fn a_truck_that_has_yet_to_fetch_a_pushed_release_says_so_as_it_acknowledges() {
+    let (site, _daemon, _) = Site::open_with_api();
+    let (truck, _truck, nat) = site.idle_truck("truck");
+    site.fleet.publish("maps", &noise(300_000, 2));
+    truck.wait_for("maps", &noise(300_000, 2));
+    let is_ack = |frame: &Vec<u8>| matches!(Control::parse(frame), Some(Control::Ack { .. }));
+    let ack = nat.state().up.iter().map(|(_, frame)| frame.clone()).find(is_ack).unwrap();
+    assert!(split_gaps(&ack).is_some_and(|(gaps, _)| !gaps.is_empty()));
 }
 
 #[test]

@@ -197,5 +197,5 @@ fn passers_by_are_kept_apart_and_their_projection_holds_the_truth() {
         .map(|name| release.pointer(&format!("/passers/{name}")).unwrap().as_f64().unwrap());
     assert!((share(700)..share(1_023)).contains(&said), "{said}");
     assert!((1_023.0..1_719.0).contains(&from_s) && (1_719.0..4_500.0).contains(&to_s), "{from_s} to {to_s}");
-    assert_eq!((&release["guests"]["share"], &release["passers"]["sample"]), (&json!(1.0), &json!(1_200)));
+    assert_eq!((&release["guests"]["share"], &release["passers"]["sample"]), (&json!(1.0), &json!(1_000)));
 }
