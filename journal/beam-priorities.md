@@ -34,7 +34,7 @@ On seeds 9 to 16, which were run only at the end, C75 went from 5.90 to 3.96. Th
 | 9d65ae01, which also has changes to other links | 3.96 | 3.29 | 3.86 | 3.90 | **4.41** | 5.89 | 4.23 | 4.85 | 4.30 |
 
 That misses a mean of 3.5 and a worst of 4.5. Seed 5 is worse than it was, and so is `route-bans` on seed 1, at 305 against 139.
-Seeds 6 and 8 are far over their beam-only 3.8 and 3.5, and were not traced.
+Seeds 6 and 8 are far over their beam-only 3.8 and 3.5. On seed 6 that was [the radio](yard-edge.md).
 
 By arithmetic, a truck that is one step behind needs 2.75 frames of 0.63 s at two thirds of the beam, and 1 s for latency and activation, which makes 3.6.
 The other third is the floor of the 24 KB class (21%), `route-bans` (10%) and the revocation's plain lane (3%). I guessed that the floors had much to spare.
@@ -83,7 +83,27 @@ Shards and plain symbols do not add up, so a capsule slows every listener beyond
 | The same, with eight versions (ece62b41) | 174 | 110 |
 | **The same, with eight typical changes** | **174** | **82** |
 
-So on a log of over 4 KB, two revocations within half an hour go out without a capsule.
+By that rule, two revocations within half an hour went out without a capsule once the log was over 4 KB. So a capsule now also goes out if it reaches
+twice the typical change, and eight of its largest steps. `sat-feed`, whose steps are uneven, stays at 82. With three typical changes and no part kept for plain symbols it took 299.
+
+## What the floors leave
+
+`beam_day.py` now brings each truck up to date by wire before it leaves. Before, late in a day, most were a whole day behind.
+
+| C75 of `beam_day.py --trucks 200`, mean of seeds 1 to 8 | |
+|---|---|
+| As it is | 3.91 |
+| Shards cut for one step only | 3.94 |
+| That, and small changes get only their floors | 3.87 |
+
+Neither was kept. The first gains 0.2 s for trucks one step behind, and loses 0.7 s for those two behind. The second slows routine changes for 0.07 s.
+
+Late in a whole day the beam is far slower. With `--hours 24 --from-hour 11 --trucks 100`, seeds 1 to 3 had a mean C75 of 6.9, and 5.9 with every limit on capsules relaxed.
+The floors are the cause. On seed 1, shards have 75% of the beam after an hour, 60% after 8 hours and 32% after 16. By then the 44 KB log of `route-bans` has 33%, the
+24 KB class 21%, and the revocations' own log 8%. Each of those keeps ten minutes for some listener, so none was lowered.
+
+One design would escape this, and was not built. A frame could be the sum of a shard and a floor's symbol, since each of its two audiences knows the other's half.
+By arithmetic that gives a C75 of about 3. But 3f2bd40 could read none of those frames, and would lose its ten minutes.
 
 ## The fountain's haste
 

@@ -1,29 +1,50 @@
-# Answers at a yard's edge
+# A revocation at a yard's edge
+
+Figures are measured, in simulated seconds. Commit `2e96cf15`, "Try capsules, salvos and shorter deadlines on a radio", has each design behind an environment variable.
 
 ## The problem
 
-On the radio, the slowest trucks of `day-real` pass the edge of a yard. In 7 of 22 that were traced, the holder heard the truck's advert, but its answer was suppressed or lost.
-A neighbour inside the yard had sent the same statement, which the truck could not hear. The deadline that ends suppression grew with the crowd, and doubled with each use.
+On the two seeds that had been traced, the beam served nine in ten of `day-real`'s slowest trucks. I expected the same of the worst seeds, and was wrong.
 
-## A short deadline was built, and taken out
+| `day-real --hours 3`, before | Seed 3 | 4 | 6 | 7 |
+|---|---|---|---|---|
+| Trucks' C99 | 3.64 | 4.08 | 5.89 | 4.70 |
+| Of the slowest eight, those served by radio | 1 | 3 | 8 | 5 |
+| Of about 1,830 activations by radio, those over 2.5 s | 7 | 15 | 25 | 28 |
 
-In d873b300, a pressing statement's deadline is two beacons, or 250 ms on a fast radio, and never grows. That also removes the exception for the source, which alone had a short one.
+Over 60 of those 75 met a holder that was parked in a yard, mostly beside a `greedy` or an `impersonate` liar. The truck hears that holder well, but its own
+frames collide with the yard's. It had to be heard twice: once for the statement, and once for the symbols.
 
-These are urgent C99s in seconds, as the mean and the worst of seeds 11 to 60, with no other change.
+## The options
 
-| Case | Before | After |
-|---|---|---|
-| `yard-edge` | 2.11, 4.25 | 1.90, 4.06 |
-| `sleepy-sensors` | 25.8, 63.5 | 23.7, 46.1 |
-| `crowd-real` | 5.75, 10.8 | 5.74, 11.0 |
+`bench/yard_day.py --seeds 1 2 3 4 5 6` has 48 such trucks for each liar. Each cell is their mean, and how many took over 2.5 s.
 
-On seeds 1 to 10 the worst of `yard-edge` rose from 2.67 to 3.16, and the mean of `crowd-real` from 5.5 to 6.3. Seven other radio cases did not move.
+| Design | No liar | `greedy` | `impersonate` | `echo` | `rush-hour`'s bulk, seed 1 |
+|---|---|---|---|---|---|
+| Before | 0.68, 1 | 0.84, 3 | 1.87, 8 | 2.68, 15 | 210 |
+| A [capsule](capsules.md) with each urgent answer, and with each advert for passers-by | 0.55, 0 | 0.59, 0 | 1.21, 6 | 0.97, 3 | 216 |
+| And an answer's deadline stops at four times the first | 0.55, 0 | 0.59, 0 | 0.71, 0 | 1.03, 1 | 338 |
+| **Or it stops at half a beacon for each neighbour** | | | 0.88, 2 | | |
+| That, and an advert's deadline stops at four times the first | | | 0.89, 1 | | 179 |
 
-It lost on `rush-hour`. Its ordinary bundle took 324, 257 and 237 s on seeds 1 to 3, against a ceiling of 220; seed 1 takes 210 without it. `muzzle-1mb` went from 10.8 to 11.1 s
-on seed 2. The likely cause is that liars never stop asking, so every holder answers four times a second for good. That was not traced. A next try should make the short deadline
-a ration, or give it only to a neighbour that is newly heard.
+A deadline that ignores the group loses in a crowd, as one of 250 ms had before (d873b300, 324 s). Liars never stop asking, so all 300 holders answer at their deadlines.
+The shorter deadline for adverts showed no clear gain, and was left out. A ration for newly heard neighbours was not built, since `echo` has a new nonce in each frame.
 
-## Wrong guesses
+On `yard-edge`, the median went from 0.56 to 0.40 with capsules in answers alone, to 0.36 with those in adverts alone, and to 0.31 with both. Its C99 stayed near 2.
+That is the slowest of 50 trucks, and was not traced.
 
-More answers on a slow, crowded radio should have cost `sleepy-sensors` airtime, but it gained. The gain at the edge is a tenth, where a trial on two days had shown a quarter.
-The other 15 trucks are not helped: the holder never heard them above the yard's bulk traffic, or liars kept them quiet.
+Two days were cut down to their first 3,100 and 4,300 s and their worst yard. With capsules alone, the trucks that took over 2.5 s at that yard went from 15 to 1 on seed 7, and
+from 7 to 3 on seed 6. [docs/performance.md](../docs/performance.md#a-day) has the whole days.
+
+## What the capsule broke
+
+- **It made answers rarer beside a flood.** A device's share was charged for a frame four times as long, and `muzzle`'s worst of 18 seeds went from about 1.4 to 2.45. The share now pays
+  only for the rest of the frame. With that and the new deadline, the worst is 0.73, and the mean fell from 0.9 to 0.39.
+- **Flooders copy what they hear.** Each truck of a yard solved each false shard, and a yard took three to six times as long to simulate. A shared link now passes over a capsule whose
+  header shows no new step, which leaves 1.4 to 2.7 times. Those flooders now spend half or more of their frames on shards, and so fewer on other junk.
+- **It passed for an answer,** although earlier programs cannot open it.
+
+## What is left
+
+A truck that is parked in a busy yard where nobody has the revocation can still miss a holder that passes it, since the holder's frames collide. One on seed 6 took 49 s before, and from 8 to 24 s
+with the designs above. A liar that keeps chatter above 4% of the air also stops the adverts for passers-by, as it did before.

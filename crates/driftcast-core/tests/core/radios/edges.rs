@@ -69,7 +69,8 @@ fn the_source_on_a_slow_radio_drops_a_revocation_for_the_next_and_serves_that_at
     let [old, first] = lists(&mut signer);
     let second = signer.step("revocations", &noise(0, 31_000), true);
     let (mut source, mut request) = (holding(&signer, 1, link, [&old]), Vec::new());
-    source.hear(&frames(&mut holding(&signer, 2, link, [&old]), 500)[0]);
+    let advert = frames(&mut holding(&signer, 2, radio(200), [&old]), 500).remove(0);
+    source.hear(&advert);
     source = source.holding(&first);
     frames(&mut source, 1000);
     source = source.holding(&second);
@@ -80,6 +81,14 @@ fn the_source_on_a_slow_radio_drops_a_revocation_for_the_next_and_serves_that_at
     };
     assert_eq!([&first, &second].map(has_pushed), [false, true]);
 
+    // A few more answers use up its share for them.
+    let is_answered = |tick: &u32| {
+        if tick.is_multiple_of(25) {
+            source.hear(&advert);
+        }
+        frames(&mut source, 20).iter().any(|frame| has_head(frame))
+    };
+    assert!((0..1000).filter(is_answered).nth(4).is_some());
     insistent_request(&second.release.segments[0], 10, true).write(&mut request);
     source.hear(&request);
     assert!(frames(&mut source, 100).iter().any(|frame| wire::starts_with_symbols(frame)));
