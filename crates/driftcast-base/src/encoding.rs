@@ -7,6 +7,12 @@ pub fn append(out: &mut Vec<u8>, value: &impl Serialize) {
     *out = postcard::to_extend(value, std::mem::take(out)).expect("our types always serialise into a vector");
 }
 
+/// [`append`] for a slice of bytes, which that would write one at a time.
+pub fn append_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
+    append(out, &bytes.len());
+    out.extend_from_slice(bytes);
+}
+
 /// The bytes of `value`.
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
     let mut out = Vec::new();

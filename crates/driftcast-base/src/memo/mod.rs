@@ -78,6 +78,12 @@ pub fn hash_heard(name: &[u8], part: &[u8], compute: impl Fn() -> [u8; 32]) -> [
     compute()
 }
 
+/// [`hash_heard`] of the first `N` bytes of the SHA-256 of `prefix` and `part`, joined.
+pub fn cut_heard<const N: usize>(prefix: &[u8], part: &[u8]) -> [u8; N] {
+    let hash = hash_heard(prefix, part, || crate::hash::cut(&[prefix, part]));
+    std::array::from_fn(|i| hash[i])
+}
+
 /// The result of a signature's `check`, which must depend only on `inputs`.
 #[cfg_attr(not(feature = "lab"), expect(unused_variables))]
 pub fn passes(inputs: &[&[u8]], check: impl Fn() -> bool) -> bool {

@@ -17,7 +17,7 @@ use self::solver::times;
 use crate::algebra::Symbol;
 use crate::payload::linear::{add_scaled, row};
 use crate::statement::MAX_ENDING_BYTES;
-use crate::{ClassId, encoding, hash};
+use crate::{ClassId, encoding, memo};
 
 /// The first byte of a part that has a shard.
 pub(crate) const PART_KIND: u8 = 0x06;
@@ -115,7 +115,8 @@ impl Capsule {
         let sizes = (follows.len() << LEN_BITS | len) as u16;
         let header = encoding::encode(&(class_tag, start.to_le_bytes(), sizes.to_le_bytes(), point));
         let shard = [&header, follows.as_flattened(), &sum.as_bytes()[..symbol_size]].concat();
-        encoding::append(out, &(PART_KIND, &shard));
+        out.push(PART_KIND);
+        encoding::append_bytes(out, &shard);
         name_of(&shard)
     }
 }
@@ -143,7 +144,7 @@ fn powers(point: u8) -> impl Iterator<Item = u8> {
 }
 
 fn name_of(shard: &[u8]) -> Name {
-    hash::cut(&[b"driftcast shard\0", shard])
+    memo::cut_heard(b"driftcast shard\0", shard)
 }
 
 /// One equation in a capsule's symbols, taken apart but not checked.

@@ -42,8 +42,7 @@ impl Salt {
         let (digest, place) = prefix.split_at_mut(size_of::<Digest>());
         digest.copy_from_slice(&self.digest);
         place.copy_from_slice(&self.place(0, index).to_le_bytes());
-        let hash = memo::hash_heard(&prefix, symbol, || hash::cut(&[&prefix, symbol]));
-        std::array::from_fn(|i| hash[i])
+        memo::cut_heard(&prefix, symbol)
     }
 
     /// All nodes over `row`, which is one whole subtree's nodes at `height` from index `first`. The subtree's

@@ -190,7 +190,8 @@ pub fn write_label(out: &mut Vec<u8>, label: u8) {
 
 /// Writes a statement's head, or one of its later pieces.
 pub fn write_piece(out: &mut Vec<u8>, is_head: bool, piece: &[u8]) {
-    encoding::append(out, &(if is_head { HEAD } else { PIECE }, piece));
+    out.push(if is_head { HEAD } else { PIECE });
+    encoding::append_bytes(out, piece);
 }
 
 /// A statement in as few frames of at most `mtu` bytes as hold it. `None` if a piece is too large for any.
