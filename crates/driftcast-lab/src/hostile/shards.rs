@@ -13,6 +13,8 @@ use super::frames::scribble;
 
 /// How many genuine shards are kept to be replayed.
 const MAX_OVERHEARD: usize = 16;
+/// After this many genuine frames with no shard, nobody is collecting any, and junk does more harm elsewhere.
+const LONGEST_LULL_FRAMES: u64 = 256;
 /// Inside the signature of a packed statement.
 const SIGNATURE_AT: usize = 12;
 
@@ -48,8 +50,8 @@ pub(super) struct ShardForger {
     tactics: &'static [Tactic],
     /// Frames that are one shard each, latest first.
     overheard: VecDeque<Vec<u8>>,
-    /// Whether the last genuine frame was one of them.
-    is_provoked: bool,
+    /// How many other genuine frames have come since the last of them.
+    plain_frames: u64,
     run: Option<Run>,
 }
 
@@ -59,12 +61,13 @@ fn shard_of(frame: &[u8]) -> Option<Shard<'_>> {
 
 impl ShardForger {
     pub fn new(tactics: &'static [Tactic]) -> Self {
-        Self { tactics, overheard: VecDeque::new(), is_provoked: false, run: None }
+        Self { tactics, overheard: VecDeque::new(), plain_frames: 0, run: None }
     }
 
     pub fn overhear(&mut self, frame: &[u8]) {
-        self.is_provoked = shard_of(frame).is_some();
-        if self.is_provoked {
+        self.plain_frames += 1;
+        if shard_of(frame).is_some() {
+            self.plain_frames = 0;
             self.overheard.truncate(MAX_OVERHEARD - 1);
             self.overheard.push_front(frame.to_vec());
         }
@@ -73,7 +76,10 @@ impl ShardForger {
     /// Writes a frame if it is this forger's turn. It has every turn after a shard, and half of those after other frames.
     #[inline]
     pub fn write(&mut self, arsenal: &Arsenal, rng: &mut Rng, out: &mut Vec<u8>) -> Option<()> {
-        let frame = self.overheard.front().filter(|_| self.is_provoked || rng.bool())?;
+        let frame = self
+            .overheard
+            .front()
+            .filter(|_| self.plain_frames == 0 || (self.plain_frames <= LONGEST_LULL_FRAMES && rng.bool()))?;
         let (shard, tactic) = (shard_of(frame)?, *rng.choice(self.tactics)?);
         match tactic {
             Tactic::Replayed => out.extend_from_slice(&self.overheard[rng.usize(..self.overheard.len())]),

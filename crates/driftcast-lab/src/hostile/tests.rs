@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use driftcast_core::Timestamp;
+use driftcast_core::capsule::Capsule;
 use driftcast_core::parcel::Parcel;
 use driftcast_core::payload::rank::{RankTracker, Rows};
 use driftcast_core::payload::{PayloadSpec, ProofError, Tree};
@@ -182,4 +183,17 @@ fn half_servers_and_silencers_send_new_genuine_symbols_of_all_blocks_but_the_las
         assert!(leaves.iter().all(|leaf| geometry.block_of(*leaf) < geometry.blocks - 1));
         assert!(parts(&frames).any(|part| matches!(part, Part::Request(it) if it.senders == [0] && !it.is_open)));
     }
+}
+
+#[test]
+fn a_flooder_turns_back_to_plain_frames_once_shards_have_stopped() {
+    let (world, mut shard) = (World::new(1400, 0), Vec::new());
+    Capsule::new(world.current.class.id(), 0, b"step", b"statement", 100).unwrap().write_shard(&mut shard, 0, &[]);
+    let mut replayer = spawn(Behaviour::Replay, 1400, 1);
+    replayer.overhear(0, &shard);
+    let [at_once, soon, later] = [0, 100, 200].map(|plain_frames| {
+        (0..plain_frames).for_each(|_| replayer.overhear(0, &[0]));
+        (0..1000).filter(|_| replayer.frame(0, &world.arsenal, &mut Vec::new()) == shard).count()
+    });
+    assert!(at_once == 1000 && (400..600).contains(&soon) && later == 0, "{at_once}, {soon} and {later} shards");
 }
