@@ -1,6 +1,7 @@
 # Simulating a flooded yard
 
 This follows [one-busy-yard.md](one-busy-yard.md), whose threads were lost when the simulator gained carrier sense.
+[the-whole-day.md](the-whole-day.md) describes the present threads.
 
 ## The problem
 

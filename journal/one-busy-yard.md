@@ -1,6 +1,6 @@
 # The default day is one long chain of busy yards
 
-[a-busy-yard-on-many-threads.md](a-busy-yard-on-many-threads.md) describes the present threads.
+[the-whole-day.md](the-whole-day.md) describes the present threads.
 
 ## The problem
 
