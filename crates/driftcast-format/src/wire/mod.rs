@@ -247,7 +247,11 @@ mod tests {
         let (advert, mut frame) = (Advert { epoch: 7, crowd: 3, ..Advert::default() }, Vec::new());
         write_part(&mut frame, 0x1f, &"a part of a later format");
         write_part(&mut frame, 0xc0, &"and another");
-        write_part(&mut frame, ADVERT, &(&advert, advert.crowd, advert.awaited, "a field of a later format"));
+        write_part(
+            &mut frame,
+            ADVERT,
+            &(&advert, advert.crowd, advert.awaited, advert.rejected, "a field of a later format"),
+        );
         frame.extend([PADDING; 9]);
         let found: Vec<_> = parts(&frame).collect();
         assert!(
