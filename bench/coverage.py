@@ -12,7 +12,6 @@ import subprocess
 import sys
 import tempfile
 from collections import defaultdict
-from collections.abc import Callable
 from pathlib import Path
 from statistics import fmean
 from typing import Any
@@ -64,40 +63,6 @@ def delays(record: list[Json]) -> dict[int, list[float]]:
                 taken[it["device"]] = min(taken[it["device"]], it["t"] - release["t"])
         found[release["version"]] = sorted(taken.values())
     return found
-
-
-def window(part: float, least_s: float) -> Callable[[Any, float], float]:
-    def estimate(seen: Any, age_s: float) -> float:
-        recent = seen[
-            seen[:, 0] >= min(seen[-1, 0], age_s - max(part * age_s, least_s))
-        ]
-        return float(recent[:, 1].sum() / recent[:, 2].sum())
-
-    return estimate
-
-
-def isotonic(seen: Any, _age_s: float) -> float:
-    return float((seen[::-1, 1].cumsum() / seen[::-1, 2].cumsum()).max())
-
-
-def logistic(seen: Any, age_s: float) -> float:
-    level, slope = np.meshgrid(np.linspace(-6, 8, 57), np.linspace(1, 4, 7))
-    logit = level[..., None] + slope[..., None] * np.log(
-        (seen[:, 0] * 1.04 + 1) / age_s
-    )
-    fit = (seen[:, 1] * logit - seen[:, 2] * np.logaddexp(0, logit)).sum(axis=-1)
-    return float(1 / (1 + np.exp(-level.flat[fit.argmax()])))
-
-
-RIVALS = {
-    "all since the release": window(1, 0),
-    "the last half, or 5 minutes": window(1 / 2, 300),
-    "the last third, or 5 minutes": window(1 / 3, 300),
-    "the last 5 minutes": window(0, 300),
-    "the last 15 minutes": window(0, 900),
-    "isotonic regression": isotonic,
-    "logistic in log time": logistic,
-}
 
 
 def main() -> None:
@@ -157,49 +122,31 @@ def main() -> None:
                         )
             for release in releases:
                 taken, curve = truths[release["version"]], release["passers"]["curve"]
-                own = [
-                    it
-                    for unit in units
-                    for it in unit["releases"]
-                    if it["version"] == release["version"]
-                ]
-                seen = np.array(
-                    sorted(
-                        (at["age_s"], at["current"], at["current"] + at["behind"])
-                        for it in own
-                        for at in it["passers"]
-                    )
-                )
                 for age_s in range(curve[0]["age_s"], release["age_s"], SAMPLE_EVERY_S):
                     said = curve[
                         bisect.bisect(curve, age_s, key=lambda it: it["age_s"]) - 1
                     ]
                     truth = bisect.bisect(taken, said["age_s"]) / len(taken)
                     held["share"].append(said["low"] <= truth <= said["high"])
-                    shares = {
-                        name: it(seen[seen[:, 0] < said["age_s"]], said["age_s"])
-                        for name, it in RIVALS.items()
-                    }
-                    for name, share in ({"the report": said["share"]} | shares).items():
-                        for phase in (
-                            "all moments",
-                            "under 99%" if truth < 0.99 else "99% and over",
-                        ):
-                            errors[f"{phase}: {name}"].append(100 * (share - truth))
+                    for phase in (
+                        "all moments",
+                        "under 99%" if truth < 0.99 else "99% and over",
+                    ):
+                        errors[phase].append(100 * (said["share"] - truth))
     print(
-        f"{'error in points':45} moments   bias   mean  worst  within {MAX_ERROR_POINTS}"
+        f"{'error in points':16} moments   bias   mean  worst  within {MAX_ERROR_POINTS}"
     )
     for name, signed in sorted(errors.items()):
         sizes = np.abs(signed)
         within = fmean(sizes <= MAX_ERROR_POINTS)
         print(
-            f"{name:45} {len(sizes):7} {fmean(signed):6.1f} {fmean(sizes):6.1f} {max(sizes):6.1f} {within:9.0%}"
+            f"{name:16} {len(sizes):7} {fmean(signed):6.1f} {fmean(sizes):6.1f} {max(sizes):6.1f} {within:9.0%}"
         )
     for name, outcomes in held.items():
         print(
             f"the range holds the truth in {sum(outcomes)} of {len(outcomes)}: {name}"
         )
-    sys.exit(fmean(np.abs(errors["all moments: the report"])) > MAX_ERROR_POINTS)
+    sys.exit(fmean(np.abs(errors["all moments"])) > MAX_ERROR_POINTS)
 
 
 if __name__ == "__main__":
