@@ -1,8 +1,8 @@
 //! What a roadside unit counts of the devices that pass it.
 
-use driftcast_core::node::{Config, Counts, Coverage, Point};
+use driftcast_core::node::{Claim, Config, Counts, Coverage, Point};
 use driftcast_core::statement::SigningKey;
-use driftcast_core::wire::Advert;
+use driftcast_core::wire::{Advert, Lacking, PeerState};
 use driftcast_core::{Timestamp, Version};
 
 use crate::rig::*;
@@ -117,6 +117,22 @@ fn a_storm_of_releases_keeps_the_counts_bounded_and_pushes_out_no_revocation() {
     assert_eq!(counted, Vec::from_iter(kept));
     let steps = std::iter::successors(Some(0), |&age_s| Some(Point::step(age_s).end).filter(|end| *end < u32::MAX));
     assert_eq!(steps.count(), 240);
+}
+
+#[test]
+fn a_guest_that_goes_on_lacking_one_revocation_is_counted_once_it_has_another() {
+    let mut signer = Signer::new(1400, 0);
+    let [list, zones] = ["list", "zones"].map(|class| signer.whole(class, b"one", true));
+    let (gateway, mut claim) = (unit(&signer, &[&list, &zones]), Claim::default());
+    for (classes, counts) in [(&["list", "zones"][..], BEHIND), (&["list"], CURRENT)] {
+        let lacks = |class: &&str| Lacking { class: name(class).id(), active: Version::NONE, fallback: Version::NONE };
+        let (digest, mut frame) = (gateway.node.digest().to_be_bytes(), Vec::new());
+        PeerState { echo: Some(1), ..PeerState::default() }.write(&mut frame);
+        Advert { digest, lacking: classes.iter().map(lacks).collect(), ..Advert::default() }.write(&mut frame);
+        claim.hear_frame(gateway.node.digests().unwrap(), &frame);
+        let releases = gateway.node.coverage(gateway.now, &[(claim.clone(), 1)].into()).unwrap().releases;
+        assert_eq!([0, 1].map(|place| releases[place].guests[0].counts), [BEHIND, counts]);
+    }
 }
 
 #[test]

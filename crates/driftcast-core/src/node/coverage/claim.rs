@@ -206,9 +206,14 @@ impl Claim {
         }
         self.hear_digest(digests, digest);
         let has_named = !self.gaps.named.is_empty();
+        // An advert without a page shows the gaps that lack an urgent version, and of the others only that one is left.
+        let is_still_shown = |gap: &Gap| match gap.active {
+            Some(_) => advert.lacking.iter().any(|lacking| gap.is_of(lacking.class)),
+            None => self.gaps.named.len() == 1,
+        };
         let adds_nothing = has_named
             && self.serial == before
-            && (!self.is_unsure() || advert.inventory.is_none())
+            && (!self.is_unsure() || (advert.inventory.is_none() && self.gaps.named.iter().all(is_still_shown)))
             && advert.lacking.iter().all(|lacking| self.gaps.of(lacking.class).is_some());
         if advert.is_current {
             // A device that disputes a release calls itself current too, so one that has told of gaps is asked again.
