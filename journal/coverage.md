@@ -2,30 +2,65 @@
 
 ## The problem
 
-A roadside unit counted a neighbour as up to date only if every class was, so five trucks with the revocation and an old map
-counted as none. It now counts each class from the inventory in a neighbour's first advert.
+A model that tried the product as an operator could not say how far a revocation had got. Roadside units had two counters for each class, which mixed versions, so the
+documented rule read 83% for a revocation that nobody had. Gateways counted nothing. [coverage.md](../docs/coverage.md) describes what replaced that, and has the present figures.
 
-## Counting a truck once
+## Counting a gateway's guests
 
-`bench/coverage.py` runs a day of 150 trucks, and compares three windows of eight hours in five classes.
+Keepalives and acknowledgements give the digest of what a truck *knows*. One that has rejected a release looks like one that has activated it. These options were weighed on paper, and have no commits.
 
-| | Passes counted in the first window | Largest error against the passers | Against the fleet |
-|---|---|---|---|
-| Every new nonce | 374 | not measured | 17.8 points |
-| Only nonces that were drawn alone | 222 | 8.4 points | 11.0 points |
+| Option | Why not |
+|---|---|
+| Count by digest alone | It shows a rejected revocation as in force. |
+| Have the report make the gateway call a sample | A read-only API would send traffic, and there would be no curve. |
+| A confirmation after each activation | It doubles a push's frames. |
+| Put the state in the keepalive's random id | It weakens the guard against forged replies, and has room for one class. |
+| Each row holds its versions | A count would visit a million rows. |
 
-About 200 trucks really passed. A nonce changes every minute so that nobody can follow a truck, a pass lasts half a minute,
-and the unit has updated the truck by then. So many trucks were counted a second time, as current.
+So a gateway with an API asks each truck once, and the truck then tells when its gaps change. A row holds one byte, the number of a cohort that claims the same. A count reads only the cohorts.
 
-Counting only when the unit had been alone would need no change in the frames, but two units within range of each other would
-count nothing. Keeping the nonce while in company would let a convoy be followed. So one bit of the nonce says that it was drawn
-in company. Devices that stay, as in a yard, are now counted once too.
+With a million trucks, three alternating runs on a quiet machine gave 3.29 s (3.19 to 3.47) to 99% at c8ec1548, and 3.35 s (3.10 to 3.80) with counting at 12b7a4c9. The gateway took 12.4 µs a truck in both, and
+its memory went from 82.9 to 84.5 MB.
+
+Every acknowledgement first counted as having the release. With 200 real nodes and a 60 kB change, the count ran 72 points high, and ended 8 low because a wire's last report is sometimes left out.
+Telling of the last gap's end removed the second error. Gaps in the acknowledgement removed the first, which left 1 point (b8b80867). A first try at that asked whether the node needed symbols, and failed, since at that moment it wants no payload yet.
+
+## What passers-by get wrong
+
+Two faults of the sample mattered more than the estimator. On seeds 1 and 2 of `day-real`, mending both took the mean error from 7.2 points to 3.4, and from 15.0 to 6.2 while a release was spreading. Their effects on the error were not measured apart.
+
+| Fault | Before | After |
+|---|---|---|
+| One hostile truck poses as many | a unit counted 405 of 31 passes | 26, with long runs thinned |
+| A truck is counted again after a fade, by when the unit has updated it | the other 19 units of seed 1 counted 649 of 469 | 407, with the last few nonces kept |
+
+The count is now short, probably because a truck whose nonce was drawn in company is skipped. That bit keeps a yard from being counted every minute.
+
+## Estimators
+
+These are mean errors in points while under 99% have the release, with the bias in brackets. `bench/coverage.py` at b8b80867, "Count a truck that must still fetch a pushed release as behind", has them all.
+The rivals' windows leave out the step in which they begin, so they are slightly shorter than the program's would be.
+
+| Estimator | 1,000 trucks, seeds 1 to 4 | 8,000 trucks, seed 5 |
+|---|---|---|
+| All since the release | 27.2 (−25.7) | 28.6 (−28.3) |
+| Isotonic regression | 18.3 (+16.3) | 25.6 (+25.3) |
+| The last 15 minutes | 10.3 (−8.2) | 10.5 (−10.3) |
+| The last half of the age, or 5 minutes | 10.1 (−7.4) | 10.9 (−10.6) |
+| The last third, or 5 minutes, in the program | 7.4 (−3.8) | 6.8 (−6.4) |
+| A logistic curve in log time | 8.0 (+1.9) | 3.8 (−0.8) |
+| The last 5 minutes | 8.0 (+0.2) | 3.3 (−1.5) |
+| **The last eighth, or 5 minutes, in the program** | 7.2 (−1.4) | 3.8 (−3.2) |
+
+The last three are close. A window is a sum, so Prometheus can give the same figure, and one that grows has a larger sample when the last percent matters. The eighth was chosen on these runs.
+
+The first choice was a third. An ideal relay on the same contacts put passers-by 10 points ahead of the fleet, since busy trucks pass more often, and the lag was to offset that. The simulated lead was far smaller.
+Earlier releases' curves would make a steadier guess, but would hide a release that is failing, as the old rule did.
 
 ## What is left
 
-Later builds [measure under 5 points](bugs/coverage-too-high.md). This is how it stood at 11.
-
-The estimate is still high wherever it is off. Up to 4 points come from busy trucks, which pass more often and are more often
-current. The rest I did not trace; a stale truck whose first advert is lost may be updated before it is counted, and hostile
-trucks are counted but left out of the truth. Letting each truck thin its own arrivals by how often it meets others would remove
-the first bias without tracking anyone. It was not built.
+- A thousand trucks give about 14 passes in five minutes, so one reading in mid-spread has a computed standard error of 13 points.
+- The count of guests leads the truth by the time that an activation takes.
+- A truck of 3f2bd40 that lacks one class can be unknown for routine releases of others.
+- A radio cannot tell whether any unit counts, so a device's adverts name its rejections in every fleet.
+- Curves are not saved across a restart, and a mirror's clients are not counted.

@@ -1,10 +1,6 @@
-# A gateway's estimate of coverage was 11 points too high
+# A roadside unit's estimate of coverage was too high
 
-- **Found by** a model that [measured the estimate](../coverage.md).
-- **How it showed.** It no longer does. With `bench/coverage.py`, the largest error against the fleet is 4.2 points for seed 1 and 4.6 for
-  seed 2, and under 2 against the passers-by. On c62db97, seed 1 gives 4.4.
-- **Cause.** The manual kept an old figure. Which change to the links or the scenario lowered it was not traced.
-- **Fix.** None in the code. The manual has the present figures.
-- **Tried.** Only in the simulator, since it takes a day of 150 trucks. Some error stays, since gateways see only those who pass.
-- **Test.** That script, which fails above 10 points. CI does not run it.
-- **Cost.** None.
+- **Found by** a model that measured the estimate. It was 11 points too high over windows of eight hours, and later under 5, for no reason that was traced.
+- **A cause, found later.** A radio forgets its neighbours in a fade. The unit then counted a truck again, after it had brought it up to date.
+- **Fix.** The unit keeps the last few nonces. [coverage.md](../coverage.md#what-passers-by-get-wrong) has the figures.
+- **Test.** `a_truck_that_fades_out_and_back_is_not_counted_again_as_current`, which failed without the fix.
