@@ -15,8 +15,6 @@ use crate::wire;
 const MAX_CYCLE_FRAMES: f64 = 16.0;
 /// At each end of its stay, which may be only a minute, a lost anchor costs a listener part of a cycle.
 const LONG_CYCLE_US: u64 = 6_000_000;
-/// However small a payload's share, its cycle may hold up the other slow lanes for this much airtime.
-const SHORT_CYCLE_US: u64 = 3_000_000;
 /// A cycle may be missed whole, between two stays or with its anchor. So a share with nothing to spare is spent in many
 /// short cycles: this many for each statement that its floor pays for.
 const TIGHT_CYCLES: f64 = 2.0;
@@ -97,8 +95,7 @@ impl Rhythm {
         let stay_frames = frames_in((audience.share * SMALL_NEED_GAP_US) as u64).max(2.0);
         let is_small = need_frames <= MAX_CYCLE_FRAMES && !audience.is_tight;
         let gap_frames = if is_small { gap_frames.min(stay_frames) } else { gap_frames };
-        let by_share = frames_in(SHORT_CYCLE_US).max(MAX_CYCLE_FRAMES * audience.share).round();
-        let most_frames = gap_frames.min(by_share).min(frames_in(LONG_CYCLE_US)).min(tight_frames);
+        let most_frames = gap_frames.min(frames_in(LONG_CYCLE_US)).min(tight_frames);
 
         let shapes = (0..=geometry.depth()).flat_map(|top| {
             // A shorter cycle has a shorter anchor, which may be the only one that fits.
