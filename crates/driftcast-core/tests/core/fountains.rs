@@ -216,7 +216,7 @@ fn a_relay_with_no_key_mints_the_edition_that_it_has_solved() {
     let onward = relay.node.add_link(relay.now, BEAM);
     play(&mut relay, &uplink.send(600), 0.2);
     relay.link = onward;
-    for _ in 0..2000 {
+    for _ in 0..1000 {
         relay.pass(SECOND);
         play(&mut truck, relay.speak().filter(|frame| is_fountains(frame)).as_slice(), 0.0);
     }

@@ -164,7 +164,7 @@ impl<'a> Takeover<'a> {
         let limit = if goes_first { MOST_TOGETHER } else { MOST_BESIDE_URGENT };
 
         let mut shared = floors.clone();
-        shared[self.place] *= MOP_UP_PART;
+        shared[self.place] = floors[self.place].min(rounds.floor().max(MOP_UP_PART * floors[self.place]));
         raise(&mut shared, &self.lanes(Need::lean_floor, |it| all_fit || it.need.group.is_typical), f64::INFINITY);
         // While changes keep coming, trucks fall further behind than such lanes allow for.
         if shared.iter().sum::<f64>() <= limit && !self.keep_coming(NEWS_S) {
