@@ -49,6 +49,7 @@ targets are missed on some seeds. The table takes up to a sixth of the leaves. L
 
 ## Earlier programs
 
+[A later order of shares](beam-earlier-listeners.md) replaces this one.
 Real daemons of 3f2bd40 heard a recording of the beam at 20% loss. They took 12,600 to 20,700 s for 64 classes of 1.5 KB, against 860 to 1,050 s
 with no fountain. That is the worst case: the recording keeps the 95% that the fountain has while all its content is new.
 

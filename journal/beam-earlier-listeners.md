@@ -1,0 +1,83 @@
+# Sharing a beam between a fountain and earlier listeners
+
+Script: `fountain_starves_earlier_listener`. Tests: `fountain_shares`.
+
+A listener of 3f2bd40 reads only plain lanes. The [fountain](beam-fountain.md) took their floors, and gave what it saved to its own
+haste and to checkpoints. So that listener missed the ten minutes even where the beam had room for both.
+[The manual](../docs/fountain.md#its-share) has the order that replaced this.
+
+Figures are simulated on one seed at 4 kbit/s, unless they say otherwise. A build that drops the new parts stood for the earlier listener.
+Each fleet has 4 trucks that stay tuned in, 12 that listen one minute in four, and 20 that listen one in fifteen. A cell is the percentage of
+each group's releases that took over ten minutes.
+
+## What each change gains
+
+| Load, at 20% loss | Design | Earlier listeners | Today's |
+|---|---|---|---|
+| 30 classes change by 400 bytes at once | A beam of 3f2bd40 | 0 / 3 / 1 | |
+| | The fountain takes the floors | 78 / 64 / 53 | 0 / 0 / 0 |
+| | **Lanes before haste** | 0 / 1 / 1 | 0 / 0 / 0 |
+| 20 change by 750 bytes within an hour | A beam of 3f2bd40 | 0 / 0.4 / 1 | |
+| | The fountain takes the floors | 29 / 34 / 30 | 0 / 0 / 0 |
+| | **Lanes before haste** | 0 / 0 / 0 | 0 / 0 / 0 |
+| 48 new classes of 800 bytes | Lanes alone | 0 / 0 / 0 | 0 / 0 / 0 |
+| | Lanes before haste (at 10% loss) | 0 / 21 / 21 | 0 / 0 / 0 |
+| | **And half the fountain's floor beside lean lanes** | 0 / 4 / 2 | 0 / 0 / 0 |
+| 32 new classes of 2.2 KB | Lanes before haste (at 5% loss, with the rows below) | 100 / 100 / 94 | |
+| | **No large fountain while lanes have 65% of their floors** | 0 / 0.5 / 2 | 0 / 0.5 / 2 |
+| 24 classes change four times in 320 minutes | A beam of 3f2bd40 | 0 / 2 / 9 | |
+| | **Lanes before haste** | 1 / 20 / 27 | 0 / 0 / 0.3 |
+| | And half the fountain's floor | 0 / 3 / 6 | 0 / 0 / 3 |
+| 32 new classes of 3 KB | **Lanes before haste** | 100 / 97 / 97 | 0 / 0 / 0 |
+
+The last two loads have no room for both, and today's listeners come first. Lanes alone carry the last one in time at 5% loss, so there
+an earlier listener is still worse off than on its own release's beam.
+
+In the script, a real daemon of 3f2bd40 now has all 30 changes after about two minutes. The price is speed. In the first load, the median
+of today's trucks went from 106 s to 169. In `sat-classes` on seeds 1 to 3, revocations take 93, 65 and 95 s, where they took 96, 77 and 98.
+The worst routine release takes 477, 414 and 556 s, which is up to a tenth longer.
+
+## Plain symbols that add up with the fountain's
+
+Commit 2e100089, "Try plain symbols that add up with the fountain's", lays each ending out in rows of its payload's symbol size. A listener
+then solves both kinds of symbol in one system, for either codec. I expected a thin fountain to be enough beside almost any lanes.
+
+With a quarter of the beam for the fountain, it took 16 classes of 6 KB from a median of 724 s to 564. But trucks that come and go cannot
+check many plain symbols, and rows fill the stripes unevenly. No setting kept both kinds of listener at 96 KB. With rows, `sat-classes` on
+seed 3 went from 536 s to 652. It was taken out.
+
+## Other things that lost
+
+- **One statement for each whole need, in lanes far under their floors.** On 64 classes at 10% loss, misses rose from 2 / 22 / 18 to 11 / 34 / 35.
+- **Lean lanes first, and the fountain only in what they leave.** On 64 classes, a tenth of today's trucks missed.
+- **Other leaves in `sat-classes`.** On seed 3, against 95 and 556 s: four for the table and a tenth fewer urgent ones gave 112 and 502, and
+  no lanes at all for fresh changes gave 100 and 546. Each only trades one target for the other.
+
+## Revocations for earlier listeners
+
+Beside a capsule, the plain lane had only its floor. It now gets a turn of about eight frames once the capsule has sent six, so a listener
+that is tuned in has a revocation within 15 s with no loss. One that tunes in later gains nothing. With real daemons of 3f2bd40 in
+`bench/shaped_beam.py --seeds 1 2 --stay 150`, the median is 65 s and C75 is 90, and the slowest did not finish. More for them would come out of every other truck's wait.
+
+## The survey's slow fleets
+
+`survey --only beam --seed 77000 --count 300` had 50 of 60 fleets near the limit, where 3f2bd40 has 57. Two rules together bring back 57.
+
+- A shortcut left a routine step a fifth of the beam, even where it saved a revocation's listeners a tenth of their bytes. It now needs
+  routine steps of three quarters of those bytes. With no such shortcuts at all, `sat-late` takes 20 s, against 16.
+- A capsule took four fifths of a lane that also served newcomers, to save the others under a second. Such a lane now has none.
+
+## Rules that were knocked out
+
+| Rule | Without it | |
+|---|---|---|
+| A thin fountain sends only each pattern's first round | No slower on two loads of steady changes, and faster on a batch | Deleted |
+| The fountain's haste yields step by step; its rounds grow with what it saves | The new order needs neither | Deleted |
+| Cycles of at most 3 s in thin lanes | No slower in `sat-late`, `sat-new-small` or three loads of many classes | Deleted |
+| The premium for high proofs | No slower in the same, but a newcomer in `beam_newcomers` misses its ten minutes | Kept |
+| Twice the share for steps after a revocation | `sat-late`'s routine releases take 116 s, against 103 | Kept |
+| A small need's statement every 15 s | They take 114 s | Kept |
+| Longer cycles for a stream with its checkpoint | `sat-newcomers` takes 196 s, against 174 | Kept |
+| Needs beyond a stay count for less | `sat-late` takes 17.6 s, against 16.3 | Kept |
+
+Four constants went, and the new order has nine, so the schedule is no simpler.
