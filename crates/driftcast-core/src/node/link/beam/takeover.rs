@@ -31,7 +31,7 @@ const BEARABLE_PART: f64 = 0.65;
 /// Lanes with lean floors bring a listener most of its classes, so beside them the fountain needs only this part of its floor.
 const MOP_UP_PART: f64 = 0.5;
 /// The fountain has the revocations too, so it and the lanes may take more than other floors do.
-const MOST_TOGETHER: f64 = 0.98;
+const MOST_TOGETHER: f64 = 0.99;
 /// They take less beside a new root or a revocation that it lacks.
 const MOST_BESIDE_URGENT: f64 = 0.85;
 /// A revocation has the beam until the fountain has it too, or until a later heartbeat than its own shows it to be this old.
@@ -167,7 +167,7 @@ impl<'a> Takeover<'a> {
         shared[self.place] = floors[self.place].min(rounds.floor().max(MOP_UP_PART * floors[self.place]));
         raise(&mut shared, &self.lanes(Need::lean_floor, |it| all_fit || it.need.group.is_typical), f64::INFINITY);
         // While changes keep coming, trucks fall further behind than such lanes allow for.
-        if shared.iter().sum::<f64>() <= limit && !self.keep_coming(NEWS_S) {
+        if shared.iter().sum::<f64>() <= limit && self.busy_minutes(NEWS_S) < LEAST_ENTRIES {
             floors = shared;
         }
         self.wishes(goes_first).iter().for_each(|wish| raise(&mut floors, wish, limit));
@@ -206,19 +206,19 @@ impl<'a> Takeover<'a> {
         floors
     }
 
-    /// Whether changes have come at many times within this age. Those of one minute count once, since a batch says nothing
-    /// of what follows.
-    fn keep_coming(&self, age_s: f64) -> bool {
+    /// In how many minutes within this age changes have come. A batch counts once, since it says nothing of what follows.
+    fn busy_minutes(&self, age_s: f64) -> usize {
         let minutes = self.served.iter().filter(|it| it.age_s < age_s).map(|it| (it.age_s / 60.0) as u64);
-        BTreeSet::from_iter(minutes).len() >= LEAST_ENTRIES
+        BTreeSet::from_iter(minutes).len()
     }
 
     /// In a *rush*, changes come fast, and their lanes would overfill the beam once they had reached every class.
-    /// Trucks would be too far behind by then.
+    /// Trucks would be too far behind by then. A long one outlasts its changes, so that they can catch up.
     fn is_rush(&self) -> bool {
-        let recent = self.lanes(Need::floor, |it| it.need.group.is_typical && it.age_s < RECENT_S);
-        self.keep_coming(RECENT_S)
-            && recent.into_values().fold(1.0, f64::min) * self.releases.len() as f64 > MOST_FLOORS
+        let is_fast = |age_s: f64| self.busy_minutes(age_s) as f64 >= LEAST_ENTRIES as f64 * (age_s / RECENT_S).sqrt();
+        let news = self.lanes(Need::floor, |it| it.need.group.is_typical && it.age_s < NEWS_S);
+        (is_fast(RECENT_S) || is_fast(NEWS_S))
+            && news.into_values().fold(1.0, f64::min) * self.releases.len() as f64 > MOST_FLOORS
     }
 
     /// The age of the newest revocation or new root that the edition lacks.
