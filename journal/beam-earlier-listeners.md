@@ -34,8 +34,11 @@ The last two loads have no room for both, and today's listeners come first. Lane
 an earlier listener is still worse off than on its own release's beam.
 
 In the script, a real daemon of 3f2bd40 now has all 30 changes after about two minutes. The price is speed. In the first load, the median
-of today's trucks went from 106 s to 169. In `sat-classes` on seeds 1 to 3, revocations take 93, 65 and 95 s, where they took 96, 77 and 98.
-The worst routine release takes 477, 414 and 556 s, which is up to a tenth longer.
+of today's trucks went from 106 s to 169.
+
+In `sat-classes` the lanes cost the routine releases their margin: the worst took 556, 589 and 600 s on seeds 3, 5 and 6, where the last two had
+taken 567. Haste that outlasts a long rush gave 508, 620 and 595. A tenth fewer urgent leaves then gave 525 and 589 on seeds 3 and 5. Revocations
+pay for that. They take 104, 76 and 110 s on seeds 1 to 3, where they took 96, 77 and 98, and 110 on seed 5, where they took 71.
 
 ## Plain symbols that add up with the fountain's
 
@@ -61,7 +64,7 @@ that is tuned in has a revocation within 15 s with no loss. One that tunes in la
 
 ## The survey's slow fleets
 
-`survey --only beam --seed 77000 --count 300` had 50 of 60 fleets near the limit, where 3f2bd40 has 57. Two rules together bring back 57.
+`survey --only beam --seed 77000 --count 300` had 50 of 60 fleets near the limit, where 3f2bd40 has 57. Two rules together make it 58, and as many from the fresh seed 412000.
 
 - A shortcut left a routine step a fifth of the beam, even where it saved a revocation's listeners a tenth of their bytes. It now needs
   routine steps of three quarters of those bytes. With no such shortcuts at all, `sat-late` takes 20 s, against 16.
