@@ -99,6 +99,7 @@ twice the typical change, and eight of its largest steps. `sat-feed`, whose step
 Neither was kept. The first gains 0.2 s for trucks one step behind, and loses 0.7 s for those two behind. The second slows routine changes for 0.07 s.
 
 Late in a whole day the beam is far slower. With `--hours 24 --from-hour 11 --trucks 100`, seeds 1 to 3 had a mean C75 of 6.9, and 5.9 with every limit on capsules relaxed.
+The rule that was kept took seed 1 from 6.5 to 5.7.
 The floors are the cause. On seed 1, shards have 75% of the beam after an hour, 60% after 8 hours and 32% after 16. By then the 44 KB log of `route-bans` has 33%, the
 24 KB class 21%, and the revocations' own log 8%. Each of those keeps ten minutes for some listener, so none was lowered.
 

@@ -24,17 +24,19 @@ frames collide with the yard's. It had to be heard twice: once for the statement
 | Before | 0.68, 1 | 0.84, 3 | 1.87, 8 | 2.68, 15 | 210 |
 | A [capsule](capsules.md) with each urgent answer, and with each advert for passers-by | 0.55, 0 | 0.59, 0 | 1.21, 6 | 0.97, 3 | 216 |
 | And an answer's deadline stops at four times the first | 0.55, 0 | 0.59, 0 | 0.71, 0 | 1.03, 1 | 338 |
-| **Or it stops at half a beacon for each neighbour** | | | 0.88, 2 | | |
+| **Or it stops at half a beacon for each neighbour** | | | 0.88, 2 | | 164, with the later changes |
 | That, and an advert's deadline stops at four times the first | | | 0.89, 1 | | 179 |
 
 A deadline that ignores the group loses in a crowd, as one of 250 ms had before (d873b300, 324 s). Liars never stop asking, so all 300 holders answer at their deadlines.
 The shorter deadline for adverts showed no clear gain, and was left out. A ration for newly heard neighbours was not built, since `echo` has a new nonce in each frame.
 
-On `yard-edge`, the median went from 0.56 to 0.40 with capsules in answers alone, to 0.36 with those in adverts alone, and to 0.31 with both. Its C99 stayed near 2.
-That is the slowest of 50 trucks, and was not traced.
+On `yard-edge`, the median went from 0.56 to 0.40 with capsules in answers alone, to 0.36 with those in adverts alone, and to 0.31 with both. Its C99, which is the slowest
+of 50 trucks, stayed near 2 until the changes below and the new deadline. They took its mean over seeds 1 to 10 to 1.5.
 
 Two days were cut down to their first 3,100 and 4,300 s and their worst yard. With capsules alone, the trucks that took over 2.5 s at that yard went from 15 to 1 on seed 7, and
-from 7 to 3 on seed 6. [docs/performance.md](../docs/performance.md#a-day) has the whole days.
+from 7 to 3 on seed 6.
+On the whole days, at about commit `58b7363c`, the 75 became 22. The mean C99 of seeds 1 to 8 went from 4.33 to 3.99, although seeds 1, 2, 3 and 5 were dealt worse.
+[The beam](beam-priorities.md#what-the-floors-leave) alone gives 3.9, so the radio has little more to give.
 
 ## What the capsule broke
 
