@@ -34,6 +34,8 @@ In the second pair the host took up to 49 s of processor time from a run.
 | `2659326c`: all but the last row | 42.8, 41.4, 41.7 | 679 |
 | With sensors on [batteries](batteries.md), and other changes to the relay | 45.1, 45.4, 45.8 | 651 |
 | With the wider rounds too, and the same record | 39.7, 37.5, 35.3 | 694 |
+| That build again | 37.0, 33.2, 33.1 | 670 |
+| `bdbce71e`: with capsules on radios, and cheaper shards | 35.1, 31.5, 31.9 | 634 |
 
 ### Beacons
 
@@ -60,6 +62,11 @@ I expected the hottest yard to be the chain after that. With all 70,200 devices 
 seconds with no helpers. Trucks that pass wired roadside units tie their yards to it, and a round held only the hearers of one frame. Cutting
 that party into cells, as an earlier simulator did, needs a second kind of party. Widening the round needed one walk of the agenda.
 
+### Shards
+
+Capsules on radios make flooders forge shards there too. Writing those whole, and hashing each once, took four such
+yards from 27.3 to 25.2 s, with the same record. A flooder also turns back to plain frames after a lull. Otherwise one shard would halve its attack on them for good.
+
 ## Not done
 
 - **Fewer symbols for liars.** Eight trucks beside `greedy` still send 245 kB/s, and 87 beside `impersonate`. [Batteries](batteries.md) took out the sensors'
@@ -67,6 +74,4 @@ that party into cells, as an earlier simulator did, needs a second kind of party
   the floor that an honest asker of the same payload is promised.
 - **Thinning the floods** saves about a third, but weakens the model.
 - **A profile-guided build for the native processor** took a hot yard from 71 to 50 s in a trial. It is no part of `cargo build`.
-- **Capsules on radios** came after these timings, and flooders now forge shards there too. Writing those whole, and hashing each once, took four such
-  yards from 27.3 to 25.2 s, with the same record. A flooder also turns back to plain frames after a lull. Otherwise one shard would halve its attack on them for good.
 - What is left is flat. A hostile frame takes 0.15 to 1 µs to make and refuse, and there are 1.6 million in each simulated second.
