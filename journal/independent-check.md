@@ -74,11 +74,11 @@ lacked three revocations that a slow clock had dated two days back, while larger
 |---|---|---|
 | A power cut cost a gateway its rows | seeds 1 and 3 | [fixed](bugs/power-cut-loses-rows.md) |
 | Renumbered files were uploaded at every transaction | seed 4 | [fixed](bugs/renumbered-files-upload-for-ever.md) |
-| A gateway that lacked payloads sent about 100 kB to each former port of a truck with a budget | seed 5, and a list of that truck's frames | open |
-| A truck emptied all of its budget's buckets, and missed the last revocations | seeds 5 and 7 | open. One cause, an earlier gateway, has a script. Seed 7 had no such gateway, and its cause was not found |
+| A gateway that lacked payloads sent about 100 kB to each former port of a truck with a budget | seed 5, and a list of that truck's frames | [fixed](bugs/others-spend-a-trucks-budget.md) |
+| A truck emptied all of its budget's buckets, and missed the last revocations | seeds 5 and 7 | [fixed](bugs/others-spend-a-trucks-budget.md) |
 | A truck without a floor waited for good, after its clock and the issuer's had both been two days fast | seed 8 | open. By reading, it is a further price of [refuting steps back](clocks.md) |
-| Revocations' statements passed a small budget | by hand | open |
-| A login page of 45 s kept a revocation from a truck with 300 kB a day for about ten minutes or more | by hand | open |
+| Revocations' statements passed a small budget | by hand | [fixed](bugs/others-spend-a-trucks-budget.md) |
+| A login page of 45 s kept a revocation from a truck with 300 kB a day for about ten minutes or more | by hand | [fixed](bugs/others-spend-a-trucks-budget.md) |
 | An emptied file in a mirror of 163 payload files kept a revocation back for over 620 s | by hand | open |
 
 The [known issues](../docs/known-issues.md) have the open ones. Three complaints were the checker's own.

@@ -51,12 +51,20 @@ const UPKEEP_REFILL_SHARE: f64 = 0.3;
 const PROBE_SHARES: (f64, f64) = (0.2, 0.02);
 /// A pause after a probe is at most this many times that of their lasting pace.
 const SLOWEST_PROBES: f64 = 16.0;
+/// It is at most this many times that when only the buckets are low, which upkeep's refill can pay for without end.
+const POOREST_PROBES: f64 = 3.0;
+/// While upkeep is scarce, probes still have this share of the refill, and can save it up for a keepalive's bytes.
+const TRICKLE: (f64, f64) = (UPKEEP_REFILL_SHARE / 2.0, 64.0);
 /// The part of the general bucket's depth that is kept for statements, and for payloads which it can finish.
 const SHORT_SHARE: f64 = 1.0 / 3.0;
 /// Below that, longer ones still have this share of the refill.
 const LONG_REFILL_SHARE: f64 = 0.6;
 /// The part of the reserve's depth that is kept for the device's own revocations.
 const OWN_SHARE: f64 = 0.5;
+/// The part of it that an uplink can spend only while the device lacks one of those.
+const LOCKED_SHARE: f64 = 0.4;
+/// While it lacks one and has less than that, the reserve takes this much of the refill.
+const NEEDY_REFILL_SHARE: f64 = 0.35;
 
 /// What a link may still spend.
 #[derive(Clone, Debug)]
@@ -72,6 +80,12 @@ pub struct Meter {
     is_holding_long: bool,
     /// What probes have lately taken. It is a limit, and the buckets still pay for them.
     probed_bytes: f64,
+    /// What they may take of a scarce upkeep. Without it a truck would stop polling until a quarter had refilled.
+    trickle_bytes: f64,
+    /// The part of the reserve that is kept for when the device `lacks_own`. Only an uplink has one.
+    locked_bytes: Option<f64>,
+    /// Whether it knows of a revocation, in a class that it takes, that is not active.
+    lacks_own: bool,
     /// What the general bucket held when saves began to fail.
     set_aside_bytes: Option<f64>,
     refilled_to: Uptime,
@@ -124,6 +138,9 @@ impl Meter {
             long_bytes: 0.0,
             is_holding_long: true,
             probed_bytes: (saved.probed_bytes as f64).min(PROBE_SHARES.1 * day),
+            trickle_bytes: 0.0,
+            locked_bytes: None,
+            lacks_own: false,
             set_aside_bytes: None,
             refilled_to: now.uptime,
             wall_ms: saved.wall_ms,
@@ -140,6 +157,18 @@ impl Meter {
         // The budget may have been lowered.
         meter.share.bytes = meter.share.bytes.min(meter.levels[SEALED] as u64);
         meter.fit(frame_bytes);
+        meter.advance(now);
+        meter
+    }
+
+    /// The same for an *uplink*, by which a device fetches from a peer that it has named. Restarts, reports and other
+    /// classes' revocations cannot spend the last of its reserve.
+    pub fn of_uplink(bytes_per_day: u64, frame_bytes: usize, saved: Saved, now: Now) -> Self {
+        let deficit = saved.locked_deficit as f64;
+        let mut meter = Self::new(bytes_per_day, frame_bytes, saved, Now { wall_ms: 0, ..now });
+        // An earlier program locked nothing. A frame's overdraft is still owed, or each restart would unlock another.
+        let held_bytes = meter.levels[RESERVE] + meter.share.bytes as f64 + meter.frame_bytes;
+        meter.locked_bytes = Some((meter.locked_depth() - deficit).min(held_bytes).max(0.0));
         meter.advance(now);
         meter
     }
@@ -185,6 +214,8 @@ impl Meter {
 
     /// Opens a share of the sealed bucket if the node has verified a new root or urgent version.
     pub fn follow(&mut self, node: &Node) {
+        self.locked_bytes.take_if(|_| node.is_issuers());
+        self.lacks_own = self.locked_bytes.is_some() && node.lacks_own_revocation();
         let root = Some(node.trust().epoch()).filter(|epoch| *epoch > 1).map(|epoch| (None, Version::new(epoch, 0)));
         self.note_urgent(|| node.newest_releases().map(|release| (Some(&release.class), release.urgent)).chain(root));
     }
@@ -205,13 +236,23 @@ impl Meter {
         }
     }
 
-    /// Lets the share make up what the reserve lacks of `bytes`. Returns what the reserve then holds.
+    /// Lets the share make up what the reserve lacks of `bytes`. Returns what it can then pay.
     fn draw(&mut self, bytes: usize) -> f64 {
-        let drawn = ((bytes as f64 - self.levels[RESERVE]).ceil() as u64).min(self.share.bytes);
+        let drawn = ((bytes as f64 + self.locked_bytes.unwrap_or(0.0) - self.levels[RESERVE]).ceil() as u64)
+            .min(self.share.bytes);
         self.share.bytes -= drawn;
         self.levels[SEALED] -= drawn as f64;
         self.levels[RESERVE] += drawn as f64;
-        self.levels[RESERVE]
+        self.levels[RESERVE] - self.withheld_bytes()
+    }
+
+    /// The part of the reserve that pays for nothing just now.
+    fn withheld_bytes(&self) -> f64 {
+        self.locked_bytes.filter(|_| !self.lacks_own).unwrap_or(0.0)
+    }
+
+    fn locked_depth(&self) -> f64 {
+        LOCKED_SHARE * self.depth(RESERVE)
     }
 
     /// Charges a frame that is about to leave. If it returns false, nothing pays for the frame, and it must be dropped.
@@ -223,7 +264,11 @@ impl Meter {
             }
             self.probed_bytes += bytes as f64;
         }
-        let is_reserves = traffic == Traffic::Urgent || (traffic == Traffic::Probe && self.is_upkeep_scarce());
+        let is_poor_probe = traffic == Traffic::Probe && self.is_upkeep_scarce();
+        let is_reserves = traffic == Traffic::Urgent || (is_poor_probe && self.unkept_bytes() > 0.0);
+        if is_poor_probe && !is_reserves {
+            self.trickle_bytes -= bytes as f64;
+        }
         let fallback = if is_reserves { RESERVE } else { UPKEEP };
         let bucket = if self.is_holding_back { fallback } else { GENERAL };
         let is_covered = if bucket == RESERVE { self.draw(bytes) } else { self.levels[bucket] } > 0.0;
@@ -267,19 +312,22 @@ impl Meter {
         let bytes = |level: f64| if level > 0.0 { level.max(self.frame_bytes) as u64 } else { 0 };
         let ordinary_bytes = if self.is_holding_back { 0 } else { bytes(self.levels[GENERAL]) };
         let upkeep_bytes = self.is_holding_back.then(|| bytes(self.levels[UPKEEP]));
-        let reserve_bytes = bytes(self.levels[RESERVE] + self.share.bytes as f64);
+        let reserve_bytes = bytes(self.levels[RESERVE] + self.share.bytes as f64 - self.withheld_bytes());
         let kept_bytes = reserve_bytes.saturating_sub(bytes(self.unkept_bytes()));
         let long_bytes = if self.is_holding_long || self.is_holding_back {
             0
         } else {
             bytes(self.long_bytes.min(self.levels[GENERAL]))
         };
-        let spare_bytes = reserve_bytes.saturating_sub((OWN_SHARE * self.depth(RESERVE)) as u64);
+        let spare_bytes =
+            reserve_bytes.saturating_sub((OWN_SHARE * self.depth(RESERVE) - self.withheld_bytes()) as u64);
         // Probes go at twice their lasting pace while their burst is whole, and ever more slowly as it is used.
         let (lasting, burst) = (PROBE_SHARES.0 * self.bytes_per_day, PROBE_SHARES.1 * self.bytes_per_day);
         let left_bytes = Some(self.probe_bytes()).filter(|bytes| *bytes > 0.0);
+        let slowness = |left: f64, most: f64| (burst / 2.0 / left).min(most);
+        let least = slowness(burst - self.probed_bytes, SLOWEST_PROBES);
         let probe_us_per_byte =
-            left_bytes.map(|left| (DAY_US / lasting * (burst / 2.0 / left).min(SLOWEST_PROBES)) as u64);
+            left_bytes.map(|left| (DAY_US / lasting * slowness(left, POOREST_PROBES).max(least)) as u64);
         let urgent_bytes = ordinary_bytes + reserve_bytes;
         Allowance {
             ordinary_bytes,
@@ -302,7 +350,8 @@ impl Meter {
     /// What probes may take at once. They leave the last of the upkeep to handshakes, and the reserve what it keeps.
     fn probe_bytes(&self) -> f64 {
         let general_bytes = if self.is_holding_back { 0.0 } else { self.levels[GENERAL] };
-        let upkeep_bytes = self.levels[UPKEEP] - self.depth(UPKEEP) / 4.0;
+        let upkeep_bytes =
+            (self.levels[UPKEEP] - self.depth(UPKEEP) / 4.0).max(self.trickle_bytes.min(self.levels[UPKEEP]));
         let payable_bytes = general_bytes + upkeep_bytes.max(0.0) + self.unkept_bytes().max(0.0);
         payable_bytes.min(PROBE_SHARES.1 * self.bytes_per_day - self.probed_bytes)
     }
@@ -339,11 +388,11 @@ impl Meter {
         let mut saved = self.save();
         saved.deficits[GENERAL] += ahead as i64;
         // A debt in the general bucket stops neither of these.
-        for (bucket, opened_bytes) in [(UPKEEP, 0), (RESERVE, self.share.bytes)] {
+        for (bucket, opened_bytes) in [(UPKEEP, 0.0), (RESERVE, self.share.bytes as f64 - self.withheld_bytes())] {
             let lead = self.paid_bytes[bucket].min(SMALL_SAVED_AHEAD * DEPTHS[bucket] * self.bytes_per_day);
             self.saved_to_bytes[bucket] = self.paid_bytes[bucket] + lead / 2.0;
             // More would be a debt after a crash, which the next revocation's share would pay. The general bucket bears it.
-            let lead = lead.min((self.levels[bucket] + opened_bytes as f64).max(0.0));
+            let lead = lead.min((self.levels[bucket] + opened_bytes).max(0.0));
             saved.deficits[bucket] += lead as i64;
             saved.deficits[GENERAL] -= lead as i64;
         }
@@ -362,6 +411,7 @@ impl Meter {
             shares: [Share::NONE, self.share],
             highest: self.known.to_save(),
             probed_bytes: self.probed_bytes as u64,
+            locked_deficit: self.locked_bytes.map_or(0, |bytes| (self.locked_depth() - bytes).ceil() as u64),
         }
     }
 
@@ -377,6 +427,9 @@ impl Meter {
     fn take(&mut self, bucket: usize, bytes: f64) {
         let taken = bytes.min(self.levels[bucket] + self.refill_bytes_per_day).max(0.0);
         self.levels[bucket] -= taken;
+        if let Some(locked_bytes) = self.locked_bytes.as_mut().filter(|_| self.lacks_own) {
+            *locked_bytes = locked_bytes.min(self.levels[RESERVE].max(0.0));
+        }
         self.unsaved_bytes += taken;
         self.paid_bytes[bucket] += taken;
         self.is_holding_back |= self.levels[GENERAL] <= 0.0;
@@ -388,7 +441,9 @@ impl Meter {
     fn refill(&mut self, elapsed_us: f64, mut most_bytes: [f64; 4]) {
         let income = self.refill_bytes_per_day * elapsed_us / DAY_US;
         let mut left = income;
-        let shares = [(SEALED, REFILL_SHARE), (RESERVE, REFILL_SHARE), (UPKEEP, UPKEEP_REFILL_SHARE)];
+        let (reserved_bytes, locked_depth) = (self.levels[RESERVE].max(0.0), self.locked_depth());
+        let reserves = if self.lacks_own && reserved_bytes < locked_depth { NEEDY_REFILL_SHARE } else { REFILL_SHARE };
+        let shares = [(SEALED, REFILL_SHARE), (RESERVE, reserves), (UPKEEP, UPKEEP_REFILL_SHARE)];
         let shares = shares.map(|(bucket, share)| (bucket, income * share));
         let overflow = [GENERAL, SEALED, RESERVE, UPKEEP].map(|bucket| (bucket, income));
         for (bucket, most) in shares.into_iter().chain(overflow) {
@@ -399,6 +454,10 @@ impl Meter {
             left -= added;
             self.unsaved_bytes += added;
         }
+        // The other half of the reserve's refill pays for the reports that find the next revocation.
+        let added_bytes = (self.levels[RESERVE] - reserved_bytes).max(0.0) / 2.0;
+        self.locked_bytes = self.locked_bytes.map(|bytes| (bytes + added_bytes).min(locked_depth));
+        self.trickle_bytes = (self.trickle_bytes + income * TRICKLE.0).min(TRICKLE.1);
         self.probed_bytes = (self.probed_bytes - PROBE_SHARES.0 * self.bytes_per_day * elapsed_us / DAY_US).max(0.0);
         let resume_bytes = RESUME_BYTES.min(self.depth(GENERAL) / 4.0);
         self.is_holding_back &= self.levels[GENERAL] < resume_bytes;

@@ -26,6 +26,9 @@ pub struct Saved {
     /// What probes have lately taken.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub probed_bytes: u64,
+    /// How far the locked part of an uplink's reserve is below its depth.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub locked_deficit: u64,
 }
 
 /// A file's checksum covers the state as it is written again, so a field that it lacks must stay out.

@@ -263,6 +263,42 @@ fn silent_peers_share_a_quarter_of_the_budget_and_leave_the_reserve_what_it_keep
     }
 }
 
+#[test]
+fn a_truck_whose_buckets_are_all_empty_still_probes_every_minute_and_saves_up_for_a_handshake() {
+    let mut meter = fresh();
+    drain(&mut meter, Traffic::Ordinary);
+    drain(&mut meter, Traffic::Urgent);
+    meter.receive(500_000, Traffic::Ordinary);
+    let mut probed_s = 0;
+    for now_s in 0..600 {
+        meter.advance(after(now_s));
+        if meter.allowance().probe_gap_us(37).is_some_and(|gap_us| (now_s - probed_s) * 1_000_000 >= gap_us) {
+            assert!(meter.send(37, Traffic::Probe));
+            probed_s = now_s;
+        }
+        assert!(now_s - probed_s < 60, "{now_s} s");
+    }
+    assert!(meter.levels[UPKEEP] > 700.0, "{meter:?}");
+}
+
+#[test]
+fn only_its_own_revocation_can_spend_the_last_of_an_uplinks_reserve_whatever_crashes() {
+    let start = |saved| Meter::of_uplink(BUDGET, FRAME, saved, after(0));
+    let mut meter = start(Saved::default());
+    for version in 1..50 {
+        revoke(&mut meter, version);
+        drain(&mut meter, Traffic::Urgent);
+        meter.receive(20_000, Traffic::Urgent);
+        meter = start(meter.take_save().unwrap());
+    }
+    assert_eq!(meter.allowance().urgent_bytes, 0);
+    meter.lacks_own = true;
+    assert!((26_500..=28_500).contains(&drain(&mut meter, Traffic::Urgent)), "{meter:?}");
+    let mut meter = start(meter.save());
+    meter.advance(after(1_200));
+    assert!(meter.allowance().urgent_bytes > meter.allowance().ordinary_bytes, "the search for the next is paid for");
+}
+
 proptest! {
     #[test]
     fn no_24_hours_carry_more_than_the_budget_whatever_crashes(

@@ -111,6 +111,12 @@ impl Node {
         catalog.classes.values().any(awaits)
     }
 
+    /// Whether a class that the device takes has a revocation which is known and not active.
+    pub(crate) fn lacks_own_revocation(&self) -> bool {
+        let lacks = |class: &Class| class.targets().any(|target| class.lacks_urgent(target.urgent));
+        self.state.catalog.classes.values().any(lacks)
+    }
+
     /// What idle peers know once they have been told everything.
     pub fn told(&self) -> Told {
         let releases = self.newest_releases().map(|release| (release.class.id(), Mark::of(release))).collect();

@@ -82,6 +82,14 @@ pub struct LinkSpec {
 }
 
 impl LinkSpec {
+    /// Whether the device fetches by it from a peer that it names, and nobody can name this end.
+    pub(super) fn is_uplink(&self) -> bool {
+        match &self.medium {
+            Medium::Udp { bind, .. } => self.direction == Direction::Both && bind.ends_with(":0"),
+            medium => matches!(medium, Medium::Mirror(_)),
+        }
+    }
+
     /// What logs, status and metrics call the link. No two of a daemon's links have the same.
     pub fn label(&self) -> String {
         if self.namesakes == 0 { self.name.clone() } else { format!("{}#{}", self.name, self.namesakes + 1) }

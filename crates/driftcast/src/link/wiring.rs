@@ -356,8 +356,13 @@ impl Wiring<'_> {
         if let Some(Budget { meter, .. }) = &mut accounts.budget {
             // Upkeep pays for a poll and its usual answer. A longer one is a debt that delays only ordinary data.
             let upkeep_bytes = meter.allowance().upkeep_bytes.filter(|_| traffic != Traffic::Urgent);
-            let usual_bytes = bytes.min(3 * sent_bytes).min(upkeep_bytes.map_or(usize::MAX, |left| left as usize));
-            let paid_bytes = if meter.send(usual_bytes, traffic) { usual_bytes } else { 0 };
+            // Once upkeep is spent, the rare polls that still go are paid as probes.
+            let (payer, most_bytes) = match upkeep_bytes {
+                Some(0) => (Traffic::Probe, usize::MAX),
+                left => (traffic, left.map_or(usize::MAX, |left| left as usize)),
+            };
+            let usual_bytes = bytes.min(3 * sent_bytes).min(most_bytes);
+            let paid_bytes = if meter.send(usual_bytes, payer) { usual_bytes } else { 0 };
             meter.receive(bytes - paid_bytes, traffic);
         }
         accounts.pacer.spend(self.now.uptime, bytes, accounts.spec.rate_bps);

@@ -60,6 +60,8 @@ pub struct Quiet {
     pub reports: bool,
     /// What another wire's peer has pushed. The driver must find out whether this wire's peer has it too.
     pub pushed_news: bool,
+    /// The repeats that a wire with a budget leaves out. The driver knows that the peer pays for them.
+    pub repeats: bool,
 }
 
 /// What an operator knows of a beam's listeners. By default it serves them all.

@@ -14,7 +14,7 @@ fn a_quiet_wire_sends_nothing_until_there_is_a_release() {
     line.meet();
     line.run(MINUTE);
     for end in &mut line.ends {
-        end.node.quieten(end.link, Quiet { heartbeats: true, reports: true, pushed_news: false });
+        end.node.quieten(end.link, Quiet { heartbeats: true, reports: true, ..Quiet::default() });
     }
     for _ in 0..15 {
         let gateway = &mut line.ends[GATEWAY];

@@ -121,6 +121,7 @@ mod tests {
     fn spent(bytes: i64) -> Saved {
         Saved {
             probed_bytes: 0,
+            locked_deficit: 0,
             wall_ms: Some(1_800_000_000_000),
             behind_ms: None,
             deficits: [bytes, 1, 2, 3],

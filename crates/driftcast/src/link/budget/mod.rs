@@ -60,7 +60,8 @@ impl Budget {
             warn!("link {link}: its budget starts afresh, since {} is damaged or cannot be read", path.display());
         }
         let frame_bytes = spec.mtu.min(USUAL_MTU) + MAX_OVERHEAD_BYTES;
-        let meter = Meter::new(bytes_per_day, frame_bytes, saved.unwrap_or_default(), now);
+        let make = if spec.is_uplink() { Meter::of_uplink } else { Meter::new };
+        let meter = make(bytes_per_day, frame_bytes, saved.unwrap_or_default(), now);
         let ((saves, requests), is_unsaved) = (channel(), Arc::new(AtomicBool::new(false)));
         let (flag, (trying, first_try)) = (is_unsaved.clone(), channel());
         let saver = thread::Builder::new().name("budget".into());

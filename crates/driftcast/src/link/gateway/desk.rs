@@ -130,13 +130,20 @@ impl Desk {
         let (is_urgent, limits) = (sweep.push.traffic == Traffic::Urgent, Limits::of_rate(now, self.rate_bps));
         // Links keep a little of the rate beside a revocation, and half of it beside anything else.
         let rate_bps = shared.config.rate_bps / 16 * if is_urgent { 15 } else { 8 };
+        // All calls say the same, so only one push makes them to a silent guest.
+        let is_caller =
+            bulletin.pushes.iter().max_by_key(|push| push.traffic).is_some_and(|it| Arc::ptr_eq(it, &sweep.push));
         let mut shard = shared.rows.shard(sweep.shard);
         sweep.end = sweep.end.min(shard.rows().len());
         for row in shard.rows()[..sweep.end].iter_mut().rev() {
             sweep.end -= 1;
             let is_owed = row.done & sweep.push.bit() == 0 && row.seat != Seat::Linked;
             sweep.count_row(is_owed);
-            if is_owed && (is_urgent || !row.habits.holds_back) && !sweep.is_early_for(row.round_trip_us().unwrap_or(0))
+            let is_spared = row.is_silent() && (!is_caller || (!sweep.is_late() && row.has_had_prompt_calls()));
+            if is_owed
+                && !is_spared
+                && (is_urgent || !row.habits.holds_back)
+                && !sweep.is_early_for(row.round_trip_us().unwrap_or(0))
             {
                 let target = shared.rows.places.target(row.key);
                 Visit { shared, bulletin, door, limits, free_at: now, outbox, target, row }

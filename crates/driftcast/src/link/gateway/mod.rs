@@ -35,7 +35,7 @@ pub use self::bulletin::Bulletin;
 pub use self::crew::Crew;
 pub use self::desk::Desk;
 pub use self::editor::Editor;
-use self::row::Seat;
+use self::row::{SILENT_BYTES, Seat};
 pub use self::rows::MAX_ROWS;
 use self::rows::SHARDS;
 use self::saver::Saver;
@@ -209,11 +209,12 @@ impl Gateway {
     }
 
     /// Takes back a guest whose link has closed, with what that measured.
-    pub fn unseat(&self, target: Target, Parting { path, is_idle, is_narrowed }: Parting) {
+    pub fn unseat(&self, target: Target, Parting { path, is_idle, is_narrowed, is_silent }: Parting) {
         let bulletin = self.shared.bulletin();
         seats::with_row(&self.shared, target, |row| {
             (row.seat, row.heartbeats) = (Seat::Idle, bulletin.heartbeat_serial);
             row.done |= if is_idle { bulletin.bits() } else { 0 };
+            row.count_unanswered(if is_silent { SILENT_BYTES.into() } else { 0 });
             row.habits.holds_back &= !is_idle;
             path.mtu.inspect(|&mtu| (row.habits.mtu, row.is_narrowed) = (mtu as u16, is_narrowed));
             path.round_trip_us.inspect(|&round_trip_us| row.note_round_trip(round_trip_us));

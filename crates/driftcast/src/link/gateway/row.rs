@@ -8,6 +8,11 @@ use super::places::Key;
 use crate::link::cohorts::Cohort;
 use crate::link::control::{self, Terms};
 
+/// A metered guest that has left this much unanswered is *silent*. It may pay for what goes to a port that it has left.
+pub const SILENT_BYTES: u16 = 3_000;
+/// It is then called as promptly as any other for this many bytes more.
+const PROMPT_CALL_BYTES: u16 = 1_000;
+
 /// Whether a guest also has a link in the node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Seat {
@@ -44,6 +49,8 @@ pub struct Row {
     pub received_bytes: u32,
     /// In milliseconds, or 0 if it is unknown.
     round_trip_ms: u16,
+    /// What pushes have cost a metered guest since it was last heard.
+    unanswered_bytes: u16,
     /// One bit for each push in progress, which is set once that need not be sent again.
     pub done: u16,
     /// The serial of the last heartbeats that it was sent.
@@ -86,6 +93,7 @@ impl Row {
             heard_s: seconds(now),
             received_bytes: 0,
             round_trip_ms: 0,
+            unanswered_bytes: 0,
             done: 0,
             heartbeats: 0,
             served: 0,
@@ -104,7 +112,22 @@ impl Row {
     }
 
     pub fn note_heard(&mut self, now: Uptime) {
-        self.heard_s = seconds(now);
+        (self.heard_s, self.unanswered_bytes) = (seconds(now), 0);
+    }
+
+    pub fn count_unanswered(&mut self, wire_bytes: usize) {
+        if self.habits.is_metered {
+            self.unanswered_bytes = (usize::from(self.unanswered_bytes) + wire_bytes).try_into().unwrap_or(u16::MAX);
+        }
+    }
+
+    /// Whether it is sent only calls, and is given no link, until it is heard again.
+    pub fn is_silent(&self) -> bool {
+        self.unanswered_bytes >= SILENT_BYTES
+    }
+
+    pub fn has_had_prompt_calls(&self) -> bool {
+        self.unanswered_bytes >= SILENT_BYTES + PROMPT_CALL_BYTES
     }
 
     pub fn was_heard_this_second(&self, now: Uptime) -> bool {

@@ -29,7 +29,9 @@ impl Search {
     fn find(&mut self, shared: &Shared, seat: Seat, traffic: Traffic) -> Option<(Target, Guest)> {
         while self.shards_left > 0 {
             let mut shard = shared.rows.shard(self.shard);
-            if let Some((place, row)) = shard.rows().iter_mut().enumerate().skip(self.next).find(|it| it.1.seat == seat)
+            let mut rows = shard.rows().iter_mut().enumerate().skip(self.next);
+            if let Some((place, row)) =
+                rows.find(|(_, row)| row.seat == seat && !(seat == Seat::Idle && row.is_silent()))
             {
                 self.next = place + 1;
                 return Some((shared.rows.places.target(row.key), Guest::seat(row, traffic)));

@@ -16,6 +16,8 @@ const GAPS_S: [u64; 11] = [1, 1, 2, 4, 8, 16, 32, 60, 60, 60, 60];
 const ROUTINE_ROUNDS: usize = 5;
 /// Later rounds only call, since a guest that is still silent has probably gone, or has a path that drops large frames.
 const FULL_ROUNDS: usize = 3;
+/// The rounds after these begin 16 s into a push.
+const PROMPT_ROUNDS: usize = 5;
 
 pub struct Sweep {
     pub push: Arc<Push>,
@@ -42,6 +44,10 @@ impl Sweep {
 
     pub fn is_full(&self) -> bool {
         self.round < FULL_ROUNDS
+    }
+
+    pub fn is_late(&self) -> bool {
+        self.round >= PROMPT_ROUNDS
     }
 
     /// Whether the answer to the first round may still be on its way, over a path with this round trip.

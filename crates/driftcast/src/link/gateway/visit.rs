@@ -63,6 +63,8 @@ pub struct Parting {
     pub is_idle: bool,
     /// Whether larger frames than the path's vanished.
     pub is_narrowed: bool,
+    /// Whether the guest had stopped answering.
+    pub is_silent: bool,
 }
 
 impl Guest {
@@ -125,10 +127,11 @@ impl Visit<'_> {
         }
     }
 
-    /// Sends the push's frames if `is_full` and they fit the path, and otherwise a call.
+    /// Sends the push's frames if `is_full`, they fit the path and the guest is not silent. Otherwise it sends a call.
     pub fn push(&mut self, push: &Push, is_full: bool) {
-        let frames = if is_full { push.frames_for(self.row.habits) } else { &[] };
+        let frames = if is_full && !self.row.is_silent() { push.frames_for(self.row.habits) } else { &[] };
         let (token, count) = (self.row.habits.acknowledges.then(|| push.token(self.target.0)), frames.len().max(1));
+        let before_bytes = self.outbox.wire_bytes;
         for index in 0..count {
             self.outbox.write(self.target, |out| {
                 token.inspect(|&token| Control::Push { token, index: index as u8, count: count as u8 }.write(out));
@@ -138,12 +141,13 @@ impl Visit<'_> {
                 }
             });
         }
+        self.row.count_unanswered(self.outbox.wire_bytes - before_bytes);
     }
 
     /// Sends the heartbeats that are new to a guest which wants them unasked, if the rate allows.
     pub fn offer_heartbeats(&mut self) {
         let frames = self.heartbeat_frames(false, false);
-        if !frames.is_empty() {
+        if !frames.is_empty() && !self.row.is_silent() {
             self.answer(&frames);
         }
     }

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use driftcast_core::mirror::{FormatError, HEAD, HEARTBEATS, Head, Heartbeats, MAGIC_START};
+use driftcast_core::node::Allowance;
 use driftcast_core::{ClassId, Version};
 use driftcast_store::locked;
 use hyper::StatusCode;
@@ -27,6 +28,8 @@ const CACHED: Duration = Duration::from_secs(2);
 const FETCH_PATIENCE: Duration = Duration::from_secs(3);
 /// A poll that lasted this long was held.
 const HELD: Duration = Duration::from_secs(10);
+/// A poll that has waited this long for a budget's upkeep goes as a probe, so that a revocation still has its ten minutes.
+const OVERDUE: Duration = Duration::from_secs(420);
 const FORMER_TAGS: usize = 8;
 const FIRST_RETRY: Duration = Duration::from_millis(500);
 /// The issuer signs a heartbeat every minute.
@@ -102,7 +105,11 @@ impl Poller<'_> {
     /// One poll, and the pause after it.
     async fn turn(&mut self, may_wait: bool) -> Result<()> {
         let (session, source) = (self.session, &self.session.source);
-        while session.allowance().await.upkeep_bytes == Some(0) {
+        let overdue_at = Instant::now() + OVERDUE;
+        let is_paid = |left: Allowance| {
+            left.upkeep_bytes != Some(0) || (Instant::now() >= overdue_at && left.probe_us_per_byte.is_some())
+        };
+        while !is_paid(session.allowance().await) {
             sleep(CACHED).await;
         }
         let awaits = session.ask(|wiring| wiring.node().awaits_heartbeat()).await;

@@ -47,10 +47,14 @@ pub struct Keepalive {
 
 impl Keepalive {
     /// For a guest that stated these terms while it was a row.
-    pub fn of_guest(pause_us: u64, is_quiet: bool) -> Self {
-        let terms =
-            Terms { pause_us, is_quiet, is_metered: is_quiet, digest: Default::default(), heartbeat_after: None };
+    pub fn of_guest(pause_us: u64, is_quiet: bool, is_metered: bool) -> Self {
+        let terms = Terms { pause_us, is_quiet, is_metered, digest: Default::default(), heartbeat_after: None };
         Self { theirs: Some((terms, false)), ..Self::default() }
+    }
+
+    /// Whether the peer has said that it pays by the byte.
+    pub fn is_metered(&self) -> bool {
+        self.theirs.is_some_and(|(terms, _)| terms.is_metered)
     }
 
     /// How long a guest may be silent.
@@ -143,6 +147,7 @@ impl Keepalive {
                 heartbeats: terms.is_quiet,
                 reports: is_level && (terms.is_quiet || !awaits_offer),
                 pushed_news: false,
+                repeats: terms.is_metered,
             },
             (None, Some(age_us)) => {
                 let is_fresh = |confirm_us: u64| age_us < confirm_us.min(control::OLDEST_HEARTBEAT_US);
@@ -151,6 +156,7 @@ impl Keepalive {
                     heartbeats: confirm_us.is_some_and(is_fresh),
                     reports: !awaits_offer,
                     pushed_news: self.is_crowded,
+                    repeats: false,
                 }
             }
             (None, None) => Quiet::default(),

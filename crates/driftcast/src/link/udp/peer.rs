@@ -414,6 +414,10 @@ impl Peer {
         };
         match (self.role, flow.unanswered_since()) {
             (_, Some(since)) if self.is_muted => Some(retry_at(since)),
+            // It may hear, and pay for, the polls that it cannot afford to answer. So their pause soon doubles.
+            (Role::Guest { .. }, Some(since)) if self.keepalive.is_metered() => {
+                timeout_at.map(|at| at + at.since(since + 2 * flow.timeout_us()))
+            }
             (Role::Guest { .. }, _) => timeout_at,
             (Role::Configured, Some(since)) => timeout_at.or_else(|| Some(retry_at(since))),
             (Role::Configured, None) => {

@@ -67,8 +67,13 @@ impl Pool {
 
     /// Closes the links that are idle, or opens some if the node is curious. Call it every second.
     pub fn maintain(&mut self, wiring: &mut Wiring, table: &mut Table, port: &Port) {
+        // A guest that pays by the byte may still hear, and only a row bounds what a silent one is sent.
+        let now = wiring.now.uptime;
+        table.retain(wiring, |peer| {
+            peer.role == Role::Configured || !(peer.keepalive.is_metered() && peer.is_silent(now))
+        });
         let kept = if self.gateway.is_curious() { KEPT_LINKS } else { 0 };
-        let is_done = |peer: &Peer| wiring.now.uptime.since(peer.heard_at) >= LINGER_US && peer.is_idle(wiring);
+        let is_done = |peer: &Peer| now.since(peer.heard_at) >= LINGER_US && peer.is_idle(wiring);
         let done = self.closable(table).filter(|(_, peer)| is_done(peer)).map(|(id, _)| id);
         // The oldest are kept, so that the same guests are not greeted again and again.
         let done: Vec<_> = done.collect();
@@ -113,7 +118,7 @@ impl Pool {
     fn open(&self, wiring: &mut Wiring, table: &mut Table, port: &Port, seated: (Target, Guest)) -> Option<PeerId> {
         let (target @ (address, reached_at), Guest { habits, round_trip_us, frame_bytes, .. }) = seated;
         let keepalive = match habits.acknowledges {
-            true => Keepalive::of_guest(habits.pause_us(), habits.is_quiet),
+            true => Keepalive::of_guest(habits.pause_us(), habits.is_quiet, habits.is_metered),
             false => Keepalive::default(),
         };
         let past =

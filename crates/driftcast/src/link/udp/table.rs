@@ -105,7 +105,8 @@ impl Table {
         self.cohorts.leave(peer.cohort);
         if peer.role != Role::Configured {
             let (path, is_idle, is_narrowed) = (peer.path(wiring), peer.is_idle(wiring), peer.is_narrowed(wiring));
-            self.departed.push((peer.target(), Parting { path, is_idle, is_narrowed }));
+            let is_silent = peer.is_silent(wiring.now.uptime);
+            self.departed.push((peer.target(), Parting { path, is_idle, is_narrowed, is_silent }));
         }
         if let Some(link) = peer.link {
             self.by_link.remove(&link);

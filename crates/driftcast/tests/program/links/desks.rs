@@ -86,7 +86,7 @@ impl Yard {
         let join = |number| {
             let (mut station, at, is_earlier) = (holder(), guest(number), number == 0);
             let link = station.node.add_link(station.now, WIRE);
-            station.node.quieten(link, Quiet { heartbeats: false, reports: !is_earlier, pushed_news: false });
+            station.node.quieten(link, Quiet { heartbeats: false, reports: !is_earlier, ..Quiet::default() });
             let mut truck =
                 Truck { station, link, at, is_earlier, is_deaf: false, up: vec![], down: vec![], passes: vec![] };
             office.admit(at);

@@ -327,8 +327,8 @@ impl Peer {
         }
         advert::lacked(cx.view, heard, |statement| lacked.push(statement));
         // An advert does not say which of the delegates' heartbeats its sender has, and the next may be a minute away.
-        if heard.epoch == catalog.trust.epoch() && !std::mem::replace(&mut self.has_answered, true) && !self.is_paced()
-        {
+        let is_first = heard.epoch == catalog.trust.epoch() && !std::mem::replace(&mut self.has_answered, true);
+        if is_first && !self.is_metered && !is_held {
             lacked.extend(catalog.delegates.statements());
         }
         let is_worth_sending = |statement: &Statement| {
@@ -426,7 +426,9 @@ impl Peer {
         let has_urgent_news = self.read_standing(cx);
         self.review_classes(cx);
         self.has_given_urgent |= has_urgent_news && is_from_peer;
-        if has_urgent_news && self.theirs.is_some() {
+        // A silent peer that pays for what it hears is probed no faster for any amount of news.
+        let is_spared = self.is_silent() && self.quiet.repeats && !is_from_peer;
+        if has_urgent_news && self.theirs.is_some() && !is_spared {
             self.news_expected_until = now + pause_us(&self.timers.timing, NEWS_DOUBLINGS, u64::MAX);
             self.note_progress();
         }
@@ -445,7 +447,7 @@ impl Peer {
             self.is_excused &= self.is_consistent;
             (self.changed_at, self.fruitless) = (now, 0);
             // Routine news is no reason to try harder for a revocation, and no news says anything of a silent peer.
-            if !self.is_held() || has_urgent_news || self.best != old_best {
+            if !is_spared && (!self.is_held() || has_urgent_news || self.best != old_best) {
                 if self.is_silent() { self.pace.excuse() } else { self.pace = Pace::default() }
             }
             self.report.reset(now);
@@ -492,7 +494,7 @@ impl Peer {
 
     /// Whether tries are known to cost somebody a budget.
     fn is_paced(&self) -> bool {
-        self.is_metered || self.is_held()
+        self.is_metered || self.is_held() || self.quiet.repeats
     }
 
     /// Whether the peer is only probed until it is heard again.
