@@ -21,8 +21,9 @@ from rigs.wires import done, has, need, run, start, status, until
 THIS, EARLIER = wires.BIN, os.environ.get("DRIFTCAST_3F2BD40", "")
 need(os.path.isfile(EARLIER), "DRIFTCAST_3F2BD40 must name the earlier program")
 FIRST, SECOND = b"deny 17\n", os.urandom(600)
-# So many small classes beside a large one give a slow beam a fountain.
+# Beside these a slow beam sends capsules, and with many more classes a fountain in their place.
 OTHERS = {f"zone{n}": 300 for n in range(10)} | {"maps": 200_000}
+MORE = [f"zone{n}" for n in range(10, 50)]
 BEAM_PARTS = {"beam": range(256), "capsule": [0x06], "fountain": [0x08, 0x09]}
 TWO_WAY = ("udp", "push")
 LINKS = ["udp", "push", "beam", "parcel", "capsule", "fountain", "mirror"]
@@ -100,7 +101,7 @@ run("issuer init panel --stamp-bits 0")
 for folder in ("", ".floor"):
     shutil.copytree("panel" + folder, "former" + folder)
 make_panel()
-run("issuer rotate panel --panel people=list --allow-class " + ",".join(OTHERS))
+run("issuer rotate panel --panel people=list --allow-class " + ",".join([*OTHERS, *MORE]))
 shutil.copy("panel/trust.json", ".")
 publish_approved("panel", "list", FIRST)
 run("issuer export panel first.parcel")
@@ -130,6 +131,10 @@ victims = [name for name in names if name not in takers]
 lacking = lambda: [name for name in takers if not has(name, "list", SECOND)]
 fooled = lambda: [name for name in victims if has(name, "list", SECOND) or not (has(name, "list", FIRST) or name.endswith(TWO_WAY))]
 spared = lambda: [name for name in victims if not name.endswith("parcel") and not has_refused(name)]
+until(lambda: fooled() or all(name.endswith("fountain") for name in lacking() + spared()), 150)
+for signer in SIGNERS:
+    for name in MORE:
+        publish(signer, name, os.urandom(300), "")
 until(lambda: fooled() or not (lacking() or spared()), 150)
 if until(fooled, 5) or any(name.startswith("panel") for name in lacking()):
     done(False, f"{fooled()} took a release of one key; {lacking()} lack theirs")
