@@ -72,8 +72,19 @@ pub fn frames(data: &[u8]) {
                 let priority = if urgent { Priority::Urgent } else { Priority::Carried };
                 let map = LeafMap { start: window, len: block.rotate_left(16), stretches };
                 let (is_open, window_slots, touched) = (payload < 200, payload, [link; 8]);
-                Request { tag, priority, senders, is_open, window_slots, first_block: block, needs, touched, map }
-                    .write(&mut frame);
+                Request {
+                    tag,
+                    priority,
+                    senders,
+                    is_open,
+                    window_slots,
+                    first_block: block,
+                    needs,
+                    touched,
+                    map,
+                    is_jammed: window_slots % 2 == 1,
+                }
+                .write(&mut frame);
                 receive(link, &frame);
             }
             Step::Send { milliseconds, turns } => send(&mut device, &links, milliseconds.into(), turns % 16),

@@ -103,6 +103,10 @@ pub struct Request {
     pub touched: [u8; 8],
     /// For neighbours that have only part of the payload, and must pick among the symbols that they have.
     pub map: LeafMap,
+    /// On a shared link: whether senders that cannot hear each other collide at the asker. It follows the other fields,
+    /// or is left out if it is false, as earlier releases always leave it out.
+    #[serde(skip)]
+    pub is_jammed: bool,
 }
 
 /// Which leaves of a range are of no use to an asker. It lacks all the others in that range.

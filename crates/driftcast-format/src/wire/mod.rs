@@ -100,7 +100,9 @@ impl<'a> Part<'a> {
                             ..advert
                         })
                     }),
-                    REQUEST => encoding::take(&mut body).map(Self::Request),
+                    REQUEST => encoding::take(&mut body).map(|request| {
+                        Self::Request(Request { is_jammed: encoding::take(&mut body).unwrap_or(false), ..request })
+                    }),
                     PEER_STATE => encoding::take(&mut body).map(|state| {
                         let standing = encoding::take(&mut body).unwrap_or_default();
                         let search = encoding::take(&mut body).unwrap_or_default();
@@ -159,12 +161,15 @@ impl Advert {
 impl Request {
     /// Appends the part to a frame.
     pub fn write(&self, out: &mut Vec<u8>) {
-        write_part(out, REQUEST, self);
+        match self.is_jammed {
+            false => write_part(out, REQUEST, self),
+            true => write_part(out, REQUEST, &(self, true)),
+        }
     }
 
     /// The length of the part.
     pub fn size(&self) -> usize {
-        let size = encoding::size(self);
+        let size = encoding::size(self) + usize::from(self.is_jammed);
         1 + encoding::size(&size) + size
     }
 }
@@ -241,6 +246,16 @@ fn copy_nodes(out: &mut Vec<u8>, tree: &impl Nodes, mut places: impl Iterator<It
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_jam_follows_the_fields_that_earlier_releases_read() {
+        let (plain, mut frame) = (Request { needs: vec![3], ..Request::default() }, Vec::new());
+        let jammed = Request { is_jammed: true, ..plain.clone() };
+        jammed.write(&mut frame);
+        assert_eq!(frame.len(), jammed.size());
+        assert!(matches!(parts(&frame).next(), Some(Part::Request(read)) if read == jammed));
+        assert_eq!(encoding::take(&mut &frame[2..]), Some(plain));
+    }
 
     #[test]
     fn parts_and_fields_of_a_later_format_are_skipped() {

@@ -75,13 +75,21 @@ pub(super) const DISTRACTOR: Repertoire = &[
     (0, &[(StaleAdvert, &[])]),
 ];
 
+/// Abuses what arranges hidden senders. It claims to be jammed, poses as a needy crowd, and leads askers from one
+/// sender to another.
+const HECKLER: Repertoire = &[
+    (100, &[(Request, &[Jammed])]),
+    (400, &[(Advert, &[NewNonce]), (LargestRequest, &[Jammed])]),
+    (100, &[(Request, &[HeardSender, Closed, ShortWindow, Jammed])]),
+];
+
 /// The repertoires as scripts, for a search to start from.
 pub fn known_scripts() -> impl Iterator<Item = Vec<Rule>> {
     let rule = |&(after_ms, frame): &(u32, &[(Source, &[Edit])])| {
         let parts = frame.iter().map(|(from, edits)| Lie { from: *from, edits: edits.to_vec() });
         Rule { on: Cue::Always, after_ms, times: 1, parts: parts.collect() }
     };
-    [BLACK_HOLE, IMPERSONATE, GREEDY, ECHO, SILENCER, HALF_SERVER, DISTRACTOR]
+    [BLACK_HOLE, IMPERSONATE, GREEDY, ECHO, SILENCER, HALF_SERVER, DISTRACTOR, HECKLER]
         .into_iter()
         .map(move |frames| frames.iter().map(rule).collect())
 }

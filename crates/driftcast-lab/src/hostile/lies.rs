@@ -100,6 +100,8 @@ pub enum Edit {
     InvertTouched,
     /// It lacks every leaf of its map, so that partial holders repeat what the asker has.
     EmptyMap,
+    /// It says that hidden senders collide, so that its holders leave pauses.
+    Jammed,
 
     /// A statement's head is sent as a later piece.
     Mislabel,
@@ -155,7 +157,7 @@ impl Source {
             | Self::AnyRequest => &[
                 NeedsNothing, NeedsOne, NeedsAll, OneBlock, Open, Closed, NoSenders, AllSenders, FalseSender,
                 FirstSender, ShortWindow, LongWindow, Urgent, Carried, HasAll, Flip, Pad, FirstBlock,
-                InvertTouched, EmptyMap, HeardSender,
+                InvertTouched, EmptyMap, HeardSender, Jammed,
             ],
             Self::Statement | Self::OldStatement | Self::Announcement | Self::DripStatement => {
                 &[Mislabel, Partial, Flip, Spoil, Pad]
@@ -213,6 +215,7 @@ impl Edit {
             Self::InvertTouched => request.touched = request.touched.map(|byte| !byte),
             Self::EmptyMap => request.map.stretches.clear(),
             Self::Open | Self::Closed => request.is_open = self == Self::Open,
+            Self::Jammed => request.is_jammed = true,
             Self::NoSenders => request.senders.clear(),
             Self::AllSenders => request.senders = (0..LABELS).collect(),
             Self::FalseSender => request.senders = vec![rng.u8(..LABELS)],

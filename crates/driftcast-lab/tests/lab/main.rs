@@ -6,6 +6,7 @@ mod beams;
 mod explore;
 mod explored;
 mod fleet;
+mod hidden_senders;
 mod histories;
 mod open_bugs;
 mod patch_log;

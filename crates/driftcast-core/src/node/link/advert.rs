@@ -3,15 +3,13 @@
 use super::View;
 use crate::node::catalog::{Catalog, Class};
 use crate::statement::{Head, Kind, Release, ReleaseLead, Statement};
-use crate::wire::{Advert, ClassFilter, Inventory, Lacking, Priority, Request, Search, Standing};
+use crate::wire::{Advert, ClassFilter, Inventory, Lacking, Search, Standing};
 use crate::{ClassId, Version, encoding, hash};
 
 /// The most that a class takes in an inventory.
 const ENTRY_BYTES: usize = 12;
 /// An advert is answered with at most this many of the roots that come next.
 const MAX_ROOTS: usize = 4;
-/// A device that is behind on an urgent release is offered this many frames of its last steps.
-const OFFERED_FRAMES: usize = 4;
 
 /// An advert without its inventory. `draw` picks which classes are named as lacking.
 pub fn compose(catalog: &Catalog, nonce: [u8; 2], draw: u64) -> Advert {
@@ -206,24 +204,6 @@ pub fn is_pressing_for(advert: &Advert, head: &Head<'_>) -> bool {
     let is_lacked =
         |(class, urgent)| !shows(advert, class, urgent) || advert.lacking.iter().any(|it| it.class == class);
     is_pressing(head) && lead_of(head).map_or(head.version.epoch() > advert.epoch, is_lacked)
-}
-
-/// The request that the advert's sender would make, if it knew of an urgent release that it lacks.
-pub fn implied_request(view: View<'_>, advert: &Advert, mtu: usize) -> Option<Request> {
-    let page = advert.inventory.as_ref().filter(|_| advert.digest != view.catalog.digest)?;
-    let releases = view.catalog.classes.iter().filter_map(|(id, class)| Some((*id, class.newest.as_ref()?)));
-    let mut lacked = releases.filter(|(id, release)| page.covers(*id) && release.urgent > page.version_of(*id));
-    let spec = lacked.find_map(|(_, release)| release.segments.last().filter(|spec| view.is_whole(spec.id)))?;
-    let (geometry, symbols) = (spec.geometry(), (OFFERED_FRAMES * mtu / usize::from(spec.symbol_size)) as u16);
-    let (tag, first_block) = (spec.id.tag(), geometry.blocks - 1);
-    Some(Request {
-        tag,
-        priority: Priority::Urgent,
-        is_open: true,
-        first_block,
-        needs: vec![symbols],
-        ..Request::default()
-    })
 }
 
 /// Whether a statement is a root, without which nothing later can be checked, or a release with an urgent version.

@@ -8,6 +8,7 @@ use super::budget::orders::{Orders, Wish};
 use super::budget::shortcuts;
 use super::config::Need;
 use super::radio::choice::Choice;
+use super::radio::jam::Jam;
 use super::tuning::{
     MAX_REQUESTS, PARTIAL_LABEL, PRUNE_FRAMES, REQUEST_BYTES, SHARED_REQUEST_BYTES, SHORT_FRAMES, Timing, WINDOW_GAIN,
     WINDOW_SLOTS,
@@ -75,6 +76,7 @@ pub struct Requests {
 #[derive(Default)]
 pub struct Transfer {
     pub choice: Choice,
+    pub jam: Jam,
     useful_at: Option<Uptime>,
     /// How often it has been asked for in vain since it stopped coming, and when that last rose.
     unanswered: u8,
@@ -154,7 +156,7 @@ fn with_urgent_detours_raised(mut payloads: Vec<Needy<'_>>) -> Vec<Needy<'_>> {
 impl Transfer {
     /// When its senders will have been silent for too long.
     pub fn stalls_at(&self, timing: &Timing) -> Option<Uptime> {
-        Some(self.useful_at? + timing.answer_us().max(4 * self.gap_us))
+        self.useful_at.map(|at| at + timing.answer_us().max(4 * self.gap_us).max(self.jam.pause_us(at, timing)))
     }
 
     fn is_flowing(&self, now: Uptime, timing: &Timing) -> bool {
@@ -186,6 +188,10 @@ impl Transfer {
 impl Requests {
     pub fn get(&self, id: PayloadId) -> Option<&Transfer> {
         self.transfers.get(&id)
+    }
+
+    pub fn get_mut(&mut self, id: PayloadId) -> Option<&mut Transfer> {
+        self.transfers.get_mut(&id)
     }
 
     pub fn forget_finished(&mut self, view: View<'_>) {
@@ -237,6 +243,7 @@ impl Requests {
         transfer.redundant = transfer.redundant.saturating_sub(2);
         let hear = |label| transfer.choice.hear(now, timing, label, arrival.leaves.clone(), arrival.bytes);
         let has_changed = arrival.label.is_some_and(hear);
+        transfer.jam.hear_symbols(now, || transfer.choice.has_rivals(now, timing), timing);
         let earned_us = transfer.earned_us + timing.config.airtime_us(arrival.bytes as usize);
         let earned_us = earned_us.saturating_sub(gap_us.min(timing.answer_us()) / WINDOW_GAIN);
         transfer.earned_us = earned_us.min(u64::from(WINDOW_SLOTS) * timing.slot_us / WINDOW_GAIN);
@@ -502,6 +509,7 @@ impl Transfer {
                 self.choice.stalled();
                 self.earned_us /= 2;
             }
+            request.is_jammed = self.jam.is_on(now) && timing.is_bulk(geometry.len);
             // A sender that has stopped is asked twice more, and then only volunteers are.
             if is_flowing || fruitless < 3 {
                 request.senders = self.choice.chosen().take(room.saturating_sub(request.size() + 8)).collect();
@@ -511,7 +519,7 @@ impl Transfer {
             }
             request.is_open = request.senders.is_empty()
                 || (!is_flowing && fruitless > 0)
-                || self.choice.invites_others(request.priority);
+                || (self.choice.invites_others(request.priority) && !request.is_jammed);
             // A lease that outlasts the need would go on jamming those who hear another sender.
             let needed_us = LEASE_MARGIN * factor * timing.config.airtime_us(partial.needed_bytes() as usize) as f64;
             let needed_slots = (needed_us as u64 / timing.slot_us).clamp(LEASE_SLOTS[0], LEASE_SLOTS[1]);

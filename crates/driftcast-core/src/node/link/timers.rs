@@ -1,11 +1,10 @@
 //! What the timers of one link draw on: its timing, its group and its random numbers.
 
-use std::ops::Range;
-
 use fastrand::Rng;
 
 use super::radio::governor::{Backoff, Talk};
 use super::radio::group::{Group, backoff_us};
+use super::radio::labels::Labels;
 use super::trickle::Limits;
 use super::tuning::Timing;
 use crate::Uptime;
@@ -30,8 +29,7 @@ pub struct Timers {
     /// For what somebody is waiting for, and for what can wait.
     pub pressing: Limits,
     pub routine: Limits,
-    /// One bit for each label that has been heard since this device last drew one.
-    pub labels_heard: u64,
+    pub labels: Labels,
     pub backoff: Backoff,
 }
 
@@ -47,7 +45,7 @@ impl Timers {
             is_on_battery: false,
             pressing: timing.pressing(0),
             routine: timing.routine(0),
-            labels_heard: 0,
+            labels: Labels::default(),
             backoff: Backoff::default(),
         }
     }
@@ -85,7 +83,7 @@ impl Timers {
     }
 
     pub fn forget_group(&mut self) {
-        (self.group, self.equals, self.labels_heard) = Default::default();
+        (self.group, self.equals, self.labels) = Default::default();
         self.is_source = true;
         self.set_timing(self.timing);
     }
@@ -127,12 +125,5 @@ impl Timers {
     fn backoff_among(&mut self, rivals: u32, rounds: u8) -> u64 {
         let spread_us = ((1 << rounds.min(MOST_DOUBLINGS)) - 1) * self.timing.slot_us / 2;
         backoff_us(rivals, &self.timing, &mut self.rng) + self.rng.u64(..=spread_us.min(self.pressing.max_us / 4))
-    }
-
-    /// A label that is not in use, if there is one.
-    pub fn draw_label(&mut self, labels: Range<u8>) -> u8 {
-        let heard = std::mem::take(&mut self.labels_heard);
-        let unused: Vec<u8> = labels.clone().filter(|label| heard >> label & 1 == 0).collect();
-        self.rng.choice(unused).unwrap_or_else(|| self.rng.u8(labels))
     }
 }

@@ -24,7 +24,7 @@ pub const REPORT_BYTES: usize = 64;
 const PATIENCE_BEACONS: u64 = 16;
 /// The first floor is this many times the airtime of a report from each neighbour, of whom it believes in this many.
 const FLOOR_AIRTIMES: u64 = 16;
-const MOST_BELIEVED: u32 = 128;
+pub const MOST_BELIEVED: u32 = 128;
 /// No floor is longer than this many beacons, or than [`LONGEST_SILENCE_US`].
 const LONGEST_FLOOR_BEACONS: u64 = 256;
 /// The first floor of something that somebody is waiting for is at most this, and doubles twice.
@@ -83,6 +83,8 @@ pub const ANCHOR_FRAMES: u64 = 4;
 pub const PROBE_FRAMES: u64 = 2;
 /// An asker judges its senders once in this many slots.
 const ROUND_SLOTS: u8 = 16;
+/// A payload that takes more than this many rounds is *bulk*.
+const BULK_ROUNDS: u64 = 3;
 /// The longest window: how long a sender goes on after its askers have left or been jammed.
 pub const WINDOW_SLOTS: u8 = 128;
 /// An asker grants this many times the airtime that was of use to it, so a sender must deliver one frame in so many.
@@ -199,6 +201,12 @@ impl Timing {
 
     pub fn short_bytes(&self) -> u64 {
         self.config.brief_bytes().max(self.config.bytes_in(self.answer_us()))
+    }
+
+    /// Whether so much takes long enough that hidden senders are worth arranging. No patch does, so no lie about them
+    /// can delay one.
+    pub fn is_bulk(&self, bytes: u64) -> bool {
+        bytes > self.config.bytes_in(BULK_ROUNDS * self.round_us())
     }
 
     /// The timer of something that somebody is waiting for. Its first floor is one that `others` devices could all keep.

@@ -65,8 +65,9 @@ fn request() -> impl Strategy<Value = Request> {
     let senders = prop_oneof![collection::vec(0..LABELS, 0..3), all(), all().prop_shuffle()];
     let needs = collection::vec(prop_oneof![0..8u16, 0..64u16, any::<u16>()], 1..4);
     let first_block = prop_oneof![4 => Just(0), 1 => 0..4u32];
-    (priority, senders, prop::bool::weighted(0.8), any::<u8>(), first_block, needs, any::<[u8; 8]>()).prop_map(
-        |(priority, senders, is_open, window_slots, first_block, needs, touched)| Request {
+    let flags = (prop::bool::weighted(0.8), prop::bool::weighted(0.3));
+    (priority, senders, flags, any::<u8>(), first_block, needs, any::<[u8; 8]>()).prop_map(
+        |(priority, senders, (is_open, is_jammed), window_slots, first_block, needs, touched)| Request {
             priority,
             senders,
             is_open,
@@ -74,6 +75,7 @@ fn request() -> impl Strategy<Value = Request> {
             first_block,
             needs,
             touched,
+            is_jammed,
             ..Request::default()
         },
     )

@@ -178,6 +178,13 @@ impl Asker {
             return;
         };
         let Some(partial) = cx.view.partial(id) else { return };
+        if let Some(transfer) = self.requests.get_mut(id).filter(|_| timing.is_bulk(partial.geometry.len)) {
+            if request.is_jammed {
+                transfer.jam.hear_of_neighbours(now, &timing);
+            } else if transfer.jam.is_on(now) {
+                return;
+            }
+        }
         let window_us = u64::from(request.window_slots.min(WINDOW_SLOTS)) * timing.slot_us;
         let theirs = (request.first_block..partial.geometry.blocks).zip(&request.needs);
         let covered: u64 = theirs.map(|(block, need)| u64::from(partial.need(block).min((*need).into()))).sum();
@@ -222,6 +229,14 @@ impl Asker {
         if self.inflow.take_if(|inflow| inflow.stalls_at <= cx.now).is_some() {
             self.retry.reset(cx.now);
             self.on_change(cx, timers);
+        }
+    }
+
+    /// One of this device's frames has left, after waiting for `unheard` frames that it did not hear.
+    pub fn waited(&mut self, now: Uptime, unheard: f64, timing: &Timing) {
+        let stalled = self.needed.first().filter(|_| self.fruitless > 0);
+        if let Some(transfer) = stalled.and_then(|id| self.requests.get_mut(*id)) {
+            transfer.jam.waited(now, unheard, timing);
         }
     }
 

@@ -4,12 +4,14 @@
 use std::ops::Range;
 
 use crate::Uptime;
-use crate::node::link::tuning::{CLEAN_SHARE, FULL_SHARE, Timing};
+use crate::node::link::tuning::{CLEAN_SHARE, FULL_SHARE, PROBE_FRAMES, Timing};
 use crate::payload::SUBTREE_LEAVES;
 use crate::wire::Priority;
 
 /// A longer gap in a sender's leaves counts as this many lost frames.
 const LONGEST_LOSS_FRAMES: u32 = 16;
+/// A sender that has been silent for this many rounds has stopped, and has not only paused.
+const RIVAL_ROUNDS: u64 = 4;
 
 /// What has been heard of one payload's senders.
 #[derive(Default)]
@@ -40,6 +42,7 @@ struct Sender {
     is_chosen: bool,
     heard_at: Uptime,
     next_leaf: u32,
+    frames: u64,
     /// In this round. What was lost shows as gaps, since a sender's leaves are consecutive.
     useful_bytes: u64,
     lost_bytes: u64,
@@ -56,8 +59,10 @@ impl Choice {
         if is_new {
             let has_place = self.most_chosen.is_none_or(|most| self.chosen().count() < most);
             let (is_chosen, next_leaf) = (self.verdict == Verdict::WantsMore && has_place, leaves.start);
-            self.senders
-                .insert(place, Sender { label, is_chosen, heard_at: now, next_leaf, useful_bytes: 0, lost_bytes: 0 });
+            self.senders.insert(
+                place,
+                Sender { label, is_chosen, heard_at: now, next_leaf, frames: 0, useful_bytes: 0, lost_bytes: 0 },
+            );
             // Before any verdict the lowest label wins, so that all who hear the same volunteers choose alike.
             if self.verdict == Verdict::None {
                 self.senders.iter_mut().enumerate().for_each(|(place, sender)| sender.is_chosen = place == 0);
@@ -69,6 +74,7 @@ impl Choice {
         let lost_frames = (gap / leaves.len() as u32).min(LONGEST_LOSS_FRAMES);
         sender.lost_bytes += u64::from(lost_frames) * bytes;
         (sender.heard_at, sender.next_leaf, sender.useful_bytes) = (now, leaves.end, sender.useful_bytes + bytes);
+        sender.frames += 1;
         let has_joined = is_new && sender.is_chosen;
         let elapsed_us = now.since(*self.round_began.get_or_insert(now));
         if elapsed_us < timing.round_us() {
@@ -107,6 +113,14 @@ impl Choice {
         let is_poor = self.senders.len() == 1 && useful < FULL_SHARE / 2.0 * capacity_bytes;
         self.verdict = if !is_full || is_poor { Verdict::WantsMore } else { Verdict::Enough };
         self.round_began = Some(now);
+    }
+
+    /// Whether several senders have lately sent more than a probe.
+    pub fn has_rivals(&self, now: Uptime, timing: &Timing) -> bool {
+        let is_at_work = |sender: &&Sender| {
+            sender.frames > PROBE_FRAMES && now.since(sender.heard_at) < RIVAL_ROUNDS * timing.round_us()
+        };
+        self.senders.iter().filter(is_at_work).count() > 1
     }
 
     /// After a stall, which several senders may have caused by colliding, only the last one heard is chosen.

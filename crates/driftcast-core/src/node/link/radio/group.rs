@@ -20,6 +20,12 @@ pub struct Group {
     others: u32,
 }
 
+/// The word and the bit that stand for a nonce.
+fn place_of(nonce: [u8; 2]) -> (usize, u64) {
+    let place = usize::from(u16::from_le_bytes(nonce)) % BITS;
+    (place / 64, 1 << (place % 64))
+}
+
 impl Group {
     /// Returns whether the neighbour seems to be new. It is forgotten after one or two periods of silence.
     pub fn hear(&mut self, now: Uptime, period_us: u64, nonce: [u8; 2]) -> bool {
@@ -28,16 +34,28 @@ impl Group {
             self.heard = [[0; _], if period == self.period + 1 { self.heard[0] } else { [0; _] }];
             (self.period, self.ones) = (period, self.heard[1].iter().map(|word| word.count_ones()).sum());
         }
-        let place = usize::from(u16::from_le_bytes(nonce)) % BITS;
-        let (word, bit) = (place / 64, 1 << (place % 64));
+        let (word, bit) = place_of(nonce);
         let is_new = (self.heard[0][word] | self.heard[1][word]) & bit == 0;
         self.heard[0][word] |= bit;
         self.ones += u32::from(is_new);
         if self.ones != ones {
-            let bits = BITS as f64;
-            self.others = (bits * (bits / (bits - f64::from(self.ones))).ln()).min(bits) as u32;
+            self.estimate();
         }
         is_new
+    }
+
+    pub fn forget(&mut self, nonce: [u8; 2]) {
+        let (word, bit) = place_of(nonce);
+        if (self.heard[0][word] | self.heard[1][word]) & bit != 0 {
+            self.heard.iter_mut().for_each(|heard| heard[word] &= !bit);
+            self.ones -= 1;
+            self.estimate();
+        }
+    }
+
+    fn estimate(&mut self) {
+        let bits = BITS as f64;
+        self.others = (bits * (bits / (bits - f64::from(self.ones))).ln()).min(bits) as u32;
     }
 
     pub fn others(&self) -> u32 {

@@ -7,8 +7,11 @@ mod answers;
 mod asker;
 mod capsules;
 pub mod choice;
+mod frontier;
 pub mod governor;
 pub mod group;
+pub mod jam;
+pub mod labels;
 mod meter;
 pub mod newcomer;
 mod serving;
@@ -20,6 +23,7 @@ use fastrand::Rng;
 use self::adverts::Adverts;
 use self::answers::Answers;
 use self::asker::Asker;
+use self::frontier::Frontier;
 use self::governor::{Governor, Talk};
 use self::meter::Radio;
 use self::serving::gate;
@@ -46,6 +50,7 @@ pub struct Shared {
     asker: Asker,
     radio: Radio,
     governor: Governor,
+    frontier: Frontier,
     config: LinkConfig,
     path: Path,
     leaving: Option<Leaving>,
@@ -76,7 +81,8 @@ enum Charge {
 struct Frame {
     len: usize,
     label: Option<u8>,
-    has_advert: bool,
+    /// That of its first advert.
+    nonce: Option<[u8; 2]>,
     requests: usize,
     has_foreign_request: bool,
     is_served: bool,
@@ -92,6 +98,7 @@ impl Shared {
             timers: Timers::new(Timing::new(config, Path::default()), rng),
             radio: Radio::new(config),
             governor: Governor::default(),
+            frontier: Frontier::default(),
             config,
             path: Path::default(),
             leaving: None,
@@ -150,6 +157,7 @@ impl Shared {
     pub fn start_frame(&mut self, cx: &Context<'_>, len: usize) {
         if self.adverts.hear_frame(cx.now, &self.timers) {
             self.timers.forget_group();
+            self.frontier = Frontier::default();
             self.asker.start_afresh(cx, &mut self.timers);
             self.listened_at = cx.now + LISTENED_ROUNDS * self.timers.timing.round_us();
         }
@@ -163,7 +171,7 @@ impl Shared {
 
     pub fn hear_label(&mut self, label: u8) {
         self.frame.label = Some(label);
-        self.timers.labels_heard |= 1 << label;
+        self.timers.labels.hear(self.seen_at, label, &self.timers.timing);
     }
 
     pub fn hear_piece(&mut self, now: Uptime, is_head: bool, piece: &[u8]) {
@@ -175,6 +183,10 @@ impl Shared {
         // Padding a frame must not make its sender seem better.
         let len = self.frame.len.min(2 * arrival.bytes as usize);
         self.make_room_for_symbols(cx.now, &arrival, len);
+        let timing = &self.timers.timing;
+        if let Some(holding) = cx.view.holdings.get(&arrival.id).filter(|holding| timing.is_bulk(holding.spec.len)) {
+            self.frontier.hear_symbols(cx.now, &holding.spec, len, timing);
+        }
         self.adverts.relax();
         self.timers.is_source = false;
         self.timers.backoff.relieve(self.timers.timing.config.airtime_us(len));
@@ -183,8 +195,12 @@ impl Shared {
     }
 
     pub fn hear_advert(&mut self, cx: &mut Context<'_>, heard: &Advert) {
-        if std::mem::replace(&mut self.frame.has_advert, true) {
+        if self.frame.nonce.is_some() {
             return;
+        }
+        self.frame.nonce = Some(heard.nonce);
+        if heard.is_current {
+            self.frontier.forget(heard.nonce);
         }
         let (now, timing) = (cx.now, self.timers.timing);
         let is_new = self.timers.hear_nonce(now, heard.nonce);
@@ -214,10 +230,6 @@ impl Shared {
         // A spent budget pays for no guesses, and for no repeats that nobody has asked for.
         if holds_back {
             self.outbox.statements.forgo_repeats();
-        } else if self.timers.is_quiet
-            && let Some(request) = advert::implied_request(cx.view, heard, timing.config.mtu)
-        {
-            self.serve(cx, &request);
         }
         self.adverts.hear(now, cx.view, heard, &mut self.timers);
     }
@@ -226,6 +238,9 @@ impl Shared {
         self.frame.requests += 1;
         if self.frame.requests > MAX_REQUESTS {
             return;
+        }
+        if let Some(preferred) = request.senders.first() {
+            self.timers.labels.hear(cx.now, *preferred, &self.timers.timing);
         }
         // A holder may pass over a request that follows another, so it stands in only if this device needs that one too.
         // On a quiet link there is room for both, and the holder may not hear that neighbour. A crowd that arrives all
@@ -308,6 +323,7 @@ impl Shared {
         else {
             return;
         };
+        self.asker.waited(now, unheard, &self.timers.timing);
         if self.radio.rate_bps() != self.timers.timing.config.rate_bps {
             self.measure(self.config, self.path);
         }

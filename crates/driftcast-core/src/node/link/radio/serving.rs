@@ -29,6 +29,11 @@ impl Shared {
         let (now, timing) = (cx.now, self.timers.timing);
         let Some(holding) = cx.view.tagged(request.tag) else { return false };
         let (spec, partial) = (&holding.spec, holding.partial());
+        let bytes = request.needs.iter().map(|need| u64::from(*need) * u64::from(spec.symbol_size)).sum();
+        let is_bulk = timing.is_bulk(spec.len);
+        if let Some(nonce) = self.frame.nonce.filter(|_| is_bulk) {
+            self.frontier.hear_request(now, nonce, bytes, spec, &timing);
+        }
         let known = self.outbox.streams.all.iter().find(|stream| stream.spec.id == spec.id);
         let is_chosen = known.and_then(|stream| stream.tenure.as_ref()).is_some_and(|it| it.is_chosen_by(request));
         // A partial holder has little that is new, so it volunteers only in a small and quiet group, to one who has no sender at all.
@@ -56,6 +61,10 @@ impl Shared {
             stream.lapses_at = now + patience_us;
         }
         stream.is_worn_on_air = self.governor.asked(now, spec.id, spec.len, held_bytes, &timing);
+        // A sender with no other neighbour needs no pauses, since the asker can stop it by not choosing it.
+        if request.is_jammed && is_bulk && self.timers.others() > 1 {
+            self.governor.hear_of_jam(now, spec.id, &timing, &mut self.timers.rng);
+        }
         let tenure = stream.tenure.get_or_insert_with(|| Tenure::new(now, &mut self.timers));
         if !is_asked {
             tenure.give_way(now, request, &self.timers);
@@ -66,7 +75,8 @@ impl Shared {
         // The round trip may be far longer than the slots suggest, and a reserve cannot pay for each repeat within it.
         let request_age_us = request_age_us.max(cx.allowance.upkeep_bytes.map_or(0, |_| 2 * FIRST_RATIONED_US));
         let is_served = stream.hear(cx, request, now.earlier_by(request_age_us));
-        let bytes = request.needs.iter().map(|need| u64::from(*need) * u64::from(spec.symbol_size)).sum();
+        let rank =
+            self.frontier.rank(spec.id, self.timers.others()).filter(|_| partial.is_none() && !self.timers.is_source);
         let gap_us = self.governor.chatter.gap_us(
             now,
             timing.config.airtime_us(REPORT_BYTES),
@@ -74,7 +84,15 @@ impl Shared {
             false,
             &timing,
         );
-        let call = Call { request, priority: stream.priority, bytes, gap_us, lull_us };
+        let call = Call {
+            request,
+            priority: stream.priority,
+            bytes,
+            gap_us,
+            lull_us,
+            rank,
+            is_pausing: self.governor.is_pausing(now, spec.id),
+        };
         stream.tenure.iter_mut().for_each(|tenure| tenure.hear(now, &call, &mut self.timers));
         is_served
     }
@@ -144,6 +162,9 @@ impl Shared {
             total += weight::FIRST * weight::URGENT;
         }
         let airtime_us = timing.config.airtime_us(len);
+        if !is_own && timing.is_bulk(streams.all[place].spec.len) && !streams.all[place].is_forwarding() {
+            self.frontier.hear_symbols(now, &streams.all[place].spec, len, timing);
+        }
         let is_rivals = !is_own && streams.all[place].tenure.iter().any(Tenure::has_credit);
         let met_us = self.governor.served(
             now,

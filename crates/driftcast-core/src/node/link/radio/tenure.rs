@@ -11,11 +11,12 @@
 
 use std::ops::Range;
 
+use super::frontier::Rank;
 use super::governor::Talk;
 use crate::Uptime;
 use crate::node::link::timers::Timers;
 use crate::node::link::trickle::{Limits, Trickle};
-use crate::node::link::tuning::{PARTIAL_LABEL, PROBE_FRAMES, WINDOW_GAIN, WINDOW_SLOTS};
+use crate::node::link::tuning::{LINE_NEIGHBOURS, PARTIAL_LABEL, PROBE_FRAMES, WINDOW_GAIN, WINDOW_SLOTS};
 use crate::wire::{LABELS, Priority, Request};
 
 /// A probe doubles up to this many times while nobody chooses or covers the sender. In a pair it starts at the second.
@@ -32,6 +33,8 @@ const MOST_YIELDED_ROUNDS: u64 = 4;
 const MOST_REDRAWS: u8 = 2;
 /// A partial holder probes this often before it believes that its asker hears the sender that it hears itself.
 const FORWARDER_PROBES: u8 = 3;
+/// A holder tries this often to take over from a sender of a worse rank.
+const CHALLENGES: u8 = 2;
 /// A pair's lease outlasts a fade of this long. A longer one would keep a slow radio on a payload that nobody needs now.
 const LONGEST_FADE_US: u64 = 2_000_000;
 /// Each rest is drawn up to this, so that a liar that drips symbols cannot count on it to outlast a short contact.
@@ -59,6 +62,9 @@ pub struct Tenure {
     chosen: (u64, u64),
     offer: Offer,
     yields_until: Uptime,
+    rank: Option<Rank>,
+    /// Whether it has heard a sender of a worse rank since its last probe.
+    is_challenger: bool,
 }
 
 /// What the next frame is, if no asker has chosen it.
@@ -99,6 +105,9 @@ pub struct Call<'a> {
     pub gap_us: u64,
     /// For how long a flood may keep it from being heard again.
     pub lull_us: u64,
+    pub rank: Option<Rank>,
+    /// Whether senders leave pauses for an asker that is jammed.
+    pub is_pausing: bool,
 }
 
 /// A liar may call and pose as a sender long before a real asker comes, so this timer's deadline does not grow.
@@ -151,6 +160,8 @@ impl Tenure {
             chosen: (0, 0),
             offer: Offer::None,
             yields_until: now,
+            rank: None,
+            is_challenger: false,
         }
     }
 
@@ -212,7 +223,7 @@ impl Tenure {
         if self.timer.due_at().is_none() && now.since(self.calls.last_at) > lull_us {
             self.start_afresh(now, timers);
         }
-        self.calls.last_at = now;
+        (self.calls.last_at, self.rank) = (now, call.rank.clone());
         // In a pair nobody else needs the air, so a fade that takes the asker's requests does not end the lease.
         let window_us = |slots: u8| u64::from(slots.min(WINDOW_SLOTS)) * timing.slot_us;
         let fade_us = if timers.others() <= 1 { window_us(WINDOW_SLOTS).min(LONGEST_FADE_US) } else { 0 };
@@ -240,7 +251,9 @@ impl Tenure {
             let is_short = call.bytes <= 2 * timing.short_bytes();
             self.calls.short_bytes = self.calls.short_bytes.max(if is_short { call.bytes } else { 0 });
             self.calls.is_urgent |= call.priority == Priority::Urgent;
-            let is_overdue = call.priority > Priority::Carried && self.calls.is_overdue(now, timers);
+            // The pauses make an asker that has a sender call for more, but they are there for a sender that it cannot hear.
+            let would_jam = call.is_pausing && now < self.calls.latest_at && !request.senders.is_empty();
+            let is_overdue = !would_jam && call.priority > Priority::Carried && self.calls.is_overdue(now, timers);
             let is_yielding = now < self.yields_until
                 && !is_short
                 && now.since(self.calls.first_at) < MOST_YIELDED_ROUNDS * timing.round_us();
@@ -260,7 +273,8 @@ impl Tenure {
         self.timer.prompt(now, |rounds| {
             let Timers { backoff, timing, rng, .. } = timers;
             let turn_us = if self.is_unheeded { backoff.hidden_turn_us(now, timing, rng) } else { 0 };
-            turn_us.max(timers.reply_backoff_us(now, rounds))
+            let rank = self.rank.as_ref().filter(|_| self.offer != Offer::Overdue);
+            turn_us.max(timers.reply_backoff_us(now, rounds)) + rank.map_or(0, |rank| rank.volunteers_at.since(now))
         });
     }
 
@@ -269,8 +283,10 @@ impl Tenure {
     fn part_from_twin(&mut self, now: Uptime, asked_bytes: u64, timers: &mut Timers) {
         let (asked_before, sent_bytes) = std::mem::replace(&mut self.chosen, (asked_bytes, 0));
         let is_drowned = asked_before.saturating_sub(asked_bytes) < sent_bytes / WINDOW_GAIN;
+        // With more neighbours the two requests probably came from different askers, and say nothing of progress.
+        let is_drowned = is_drowned && timers.others() <= LINE_NEIGHBOURS;
         if is_drowned && timers.backoff.is_in_hidden_crowd(now, &timers.timing) && timers.rng.bool() {
-            self.label = self.label.map(|label| timers.draw_label(labels(label >= PARTIAL_LABEL)));
+            self.label = self.label.map(|label| timers.labels.draw(labels(label >= PARTIAL_LABEL), &mut timers.rng));
         }
     }
 
@@ -283,6 +299,12 @@ impl Tenure {
     /// it meets the floor. Help is remembered for `memory_us`.
     pub fn overhear(&mut self, now: Uptime, label: Option<u8>, met_us: Option<u64>, memory_us: u64, timers: &Timers) {
         let (timing, is_better) = (&timers.timing, label <= self.label);
+        // A sender that reaches fewer of the needy is no cover, until the askers have shown that they would keep it.
+        let is_outranked = self.rank.as_ref().is_some_and(|rank| label > Some(rank.labels.end + 1));
+        if is_outranked && self.unpreferred < CHALLENGES && !self.has_credit() {
+            self.is_challenger = true;
+            return;
+        }
         if is_better || !self.has_credit() {
             self.covered_until = (self.covered_until.max(now) + met_us.unwrap_or(0)).min(now + memory_us);
         }
@@ -337,7 +359,8 @@ impl Tenure {
         if is_ready && self.timer.is_due(now) {
             self.timer.fire(now, limits(timers));
             self.chosen = (u64::MAX, 0);
-            self.label = Some(timers.draw_label(labels(is_forwarding)));
+            let labels = self.rank.as_ref().map_or(labels(is_forwarding), |rank| rank.labels.clone());
+            self.label = Some(timers.labels.draw(labels, &mut timers.rng));
             // A payload that nobody chooses must still get its floor. The length is random, so that of two hidden
             // senders one is heard alone at the end.
             let doublings = self.unheeded.saturating_add(if timers.others() <= 1 { PAIR_DOUBLINGS } else { 0 });
@@ -350,6 +373,11 @@ impl Tenure {
             let Timers { backoff, timing, .. } = timers;
             if backoff.holds_answers(now, timing) || backoff.is_in_hidden_crowd(now, timing) {
                 self.credit_bytes = PROBE_FRAMES * timers.timing.config.mtu as u64;
+            }
+            // Askers change to a lower label only if it has given about as much as the other for a whole round.
+            if std::mem::take(&mut self.is_challenger) {
+                (self.credit_bytes, self.offer) =
+                    (timers.timing.config.bytes_in(timers.timing.round_us()), Offer::First);
             }
             (self.unheeded, self.unpreferred) = (self.unheeded.saturating_add(1), self.unpreferred.saturating_add(1));
             self.calls = Calls { last_at: self.calls.last_at, ..Calls::new(now, timers) };

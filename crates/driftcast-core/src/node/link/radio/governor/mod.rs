@@ -16,6 +16,7 @@ use fastrand::Rng;
 
 pub use self::backoff::Backoff;
 pub use self::chatter::{Chatter, Talk};
+use super::jam;
 use crate::Uptime;
 use crate::node::link::tuning::{Timing, WORN_REPEATS};
 use crate::payload::PayloadId;
@@ -27,6 +28,9 @@ const CEILING: f64 = 0.55;
 const HOLE_SLOTS: u64 = 8;
 /// Each is longer or shorter by up to this share.
 const HOLE_JITTER: f64 = 0.4;
+/// Others' symbols keep a silent device in a hole for at most this many times its length. A liar that an asker does
+/// not hear could otherwise meet the floor, and keep the windows shut too.
+const LONGEST_HOLES: u64 = 8;
 /// A burst lasts for twice the airtime of its payload, within these bounds.
 const BURST_US: u64 = 10_000_000;
 const LONGEST_BURST_US: u64 = 60_000_000;
@@ -65,6 +69,8 @@ pub struct Governor {
     /// When the present window ends, and when the hole after it does.
     window_until: Uptime,
     hole_until: Uptime,
+    /// When this device last sent symbols.
+    sent_at: Uptime,
     /// When the airtime that has gone beyond the ceiling will have been made up for.
     burst_paid_at: Uptime,
     /// Leaves the holes in a burst of this device's ordinary symbols, and of its urgent ones.
@@ -89,6 +95,9 @@ struct Account {
     rests_from: Uptime,
     /// Whether its burst has run out, and has not yet been half made up for.
     is_burst_over: bool,
+    /// Until then it has only its floor, in bursts that are each followed by a pause of about `pause_us`.
+    pausing_until: Uptime,
+    pause_us: u64,
 }
 
 /// A leaky bucket that, once full, stays shut until it is empty. So traffic comes in bursts, with holes between them.
@@ -169,6 +178,19 @@ impl Governor {
         account.is_worn()
     }
 
+    /// An asker says that it is [jammed](super::jam). A liar can say so too, which is why the floor remains.
+    pub fn hear_of_jam(&mut self, now: Uptime, id: PayloadId, timing: &Timing, rng: &mut Rng) {
+        for account in self.accounts.iter_mut().filter(|account| account.id == id) {
+            account.pausing_until = jam::pausing_until(now, timing);
+            // Senders whose pauses were equally long would stay in step.
+            account.pause_us = rng.u64(hole_us(timing) / 2..=3 * hole_us(timing) / 2);
+        }
+    }
+
+    pub fn is_pausing(&self, now: Uptime, id: PayloadId) -> bool {
+        self.account(id).is_some_and(|account| now < account.pausing_until)
+    }
+
     /// Whether the payload has been asked for before.
     pub fn knows(&self, id: PayloadId) -> bool {
         self.account(id).is_some()
@@ -195,7 +217,8 @@ impl Governor {
             let jitter_us = (hole_us as f64 * HOLE_JITTER) as u64;
             self.hole_until = self.window_until + rng.u64(hole_us - jitter_us..=hole_us + jitter_us);
         } else if is_symbols && now >= self.window_until {
-            self.hole_until = (self.hole_until + 2 * airtime_us).min(now + hole_us).max(self.hole_until);
+            let latest = (now + hole_us).min(self.window_until.max(self.sent_at) + LONGEST_HOLES * hole_us);
+            self.hole_until = (self.hole_until + 2 * airtime_us).min(latest).max(self.hole_until);
         }
         let longest_us = self.accounts.iter().map(|account| account.airtime_us).max().unwrap_or(0);
         let paid_at = self.burst_paid_at.max(now) + (airtime_us as f64 / CEILING) as u64;
@@ -211,7 +234,8 @@ impl Governor {
         let most_wear_us = account.worn_us + (account.worn_us / 4).min(timing.patience_us());
         account.wear_us = (account.wear_us + service.airtime_us).min(most_wear_us);
         account.rests_from = now + timing.patience_us() / 2;
-        let share = if account.is_worn() { WORN_FLOOR } else { FRESH_FLOOR };
+        let is_pausing = now < account.pausing_until;
+        let share = if account.is_worn() || is_pausing { WORN_FLOOR } else { FRESH_FLOOR };
         let mut met_us = (service.turn_us as f64 / share / service.part) as u64;
         if account.is_worn() {
             // It goes round as often as askers try again, or if it is large, at least once before they give up.
@@ -225,7 +249,8 @@ impl Governor {
             met_us = met_us.max(2 * rest_us);
         }
         met_us = met_us.min(LONGEST_WAIT_US);
-        account.floor.pour(now, met_us, hole_us(timing), timing.help_memory_us(account.is_worn()));
+        let depth_us = if is_pausing { account.pause_us } else { hole_us(timing) };
+        account.floor.pour(now, met_us, depth_us, timing.help_memory_us(account.is_worn()));
         met_us
     }
 
@@ -238,6 +263,7 @@ impl Governor {
 
     /// Counts this device's own frame of symbols.
     pub fn sent(&mut self, now: Uptime, priority: Priority, airtime_us: u64, timing: &Timing) {
+        self.sent_at = now;
         let is_urgent = priority == Priority::Urgent;
         if !is_urgent || self.burst_paid_at > now + burst_debt_us(0) / 2 {
             let cost_us = (airtime_us as f64 / if is_urgent { URGENT_SHARE } else { ORDINARY_SHARE }) as u64;
@@ -260,6 +286,7 @@ impl Governor {
         } else if !account.is_worn() {
             ceiling_at = ceiling_at.min(account.bursts_at(self.burst_paid_at));
         }
+        ceiling_at = ceiling_at.max(account.pausing_until);
 
         let hole_ends_at = self.bursts[usize::from(priority == Priority::Urgent)].opens_at();
         ceiling_at.max(deferred_until).min(account.floor.opens_at()).max(hole_ends_at)
