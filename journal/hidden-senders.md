@@ -45,6 +45,7 @@ their standard error is 1 to 2.4 points.
 | No guessed requests | `stacks`, three seeds, in a build that saw jams too readily | 874 | 586 |
 
 Guessed requests were worth something: without them `muzzle` went from 0.62 to 1.08 s on seeds 2 to 6, and `pass-patch` from 0.32 to 0.34 s on seed 1.
+With capsules in answers, `muzzle` takes 0.22 to 0.73 s on seeds 1 to 3.
 
 ## What a liar gains
 
@@ -79,3 +80,6 @@ there are none.
   senders going behind the front, and wear the payload out.
 - **`Stream::defer` and `Governor::displaced` stay.** Without them, and with guessed requests, the ordinary releases of `busy-gate` and
   `pestered-gate` took 36.8 and 63.7 s on seed 1, against 33.7 and 57.6. That may be chance, but the first has a ceiling of 37.
+- **`busy-gate` takes 38.9 s for its ordinary release on seed 3,** over its ceiling of 37. The mean of seeds 3 to 6 went from 32.4 s on
+  `f20f2ac` to 35.1 s, with capsules added in between. Ignoring jams once a payload is worn changed nothing. Dropping its ranks raised the mean of
+  seeds 1 to 6 from 34.2 to 35.8 s. Bounding the holes of a device that is sending too lowered it to 32.8 s, but left seed 3 at 37.5 s.
