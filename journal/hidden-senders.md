@@ -72,6 +72,19 @@ there are none.
 - Drawing the new flag dealt the property tests afresh. They then found a liar that the asker does not hear, with genuine symbols in half
   of the air. It met the floor, and put off the end of each hole as fast as time passed. `LONGEST_HOLES` bounds that.
 
+## The last blocks at a busy gate
+
+With all of the above, the ordinary release of `busy-gate` took 38.9 s on seed 3, over its ceiling of 37. That was chance, but it showed a thin
+margin. In a trace, trucks heard 3,800 to 4,600 frames for a payload of 4 MB, since they waited for their last block's turn. Now the block
+that an asker past half-way lacks most may have its next turn early.
+
+| Seeds 1 to 12 | Mean | Worst |
+|---|---|---|
+| Before this work | 32.7 | 36.5 |
+| With it | 32.9 | 38.9 |
+| And with bounded holes for a device that is sending too, which lost | 33.6 | 41.7 |
+| **And with the early turn** | **30.4** | 36.6 |
+
 ## Not done
 
 - **A pipeline.** A partial holder cannot make fresh symbols, so among 20 listeners at 20% loss it would send each about three times.
@@ -80,6 +93,3 @@ there are none.
   senders going behind the front, and wear the payload out.
 - **`Stream::defer` and `Governor::displaced` stay.** Without them, and with guessed requests, the ordinary releases of `busy-gate` and
   `pestered-gate` took 36.8 and 63.7 s on seed 1, against 33.7 and 57.6. That may be chance, but the first has a ceiling of 37.
-- **`busy-gate` takes 38.9 s for its ordinary release on seed 3,** over its ceiling of 37. The mean of seeds 3 to 6 went from 32.4 s on
-  `f20f2ac` to 35.1 s, with capsules added in between. Ignoring jams once a payload is worn changed nothing. Dropping its ranks raised the mean of
-  seeds 1 to 6 from 34.2 to 35.8 s. Bounding the holes of a device that is sending too lowered it to 32.8 s, but left seed 3 at 37.5 s.

@@ -426,9 +426,16 @@ impl Stream {
             (self.priority, self.priority_until) = (priority, self.lapses_at);
         }
         self.refill_at = Some(now);
-        let asked = request.needs.iter().map(|need| u64::from(*need)).sum();
+        let asked: u64 = request.needs.iter().map(|need| u64::from(*need)).sum();
         if self.shortest.left == 0 || (1..self.shortest.left).contains(&asked) {
             self.shortest = Shortest { asked, left: asked };
+        }
+        if let (Supply::Mint(source), Some(_)) = (&mut self.supply, &self.tenure)
+            && geometry.blocks > 1
+            && 2 * asked * u64::from(self.spec.symbol_size) < self.spec.len
+        {
+            let needs = (request.first_block..geometry.blocks).zip(&request.needs);
+            source.favoured = needs.max_by_key(|(_, need)| **need).map(|(block, _)| block);
         }
         // After a pause, the asker may have none of the nodes that recent proofs ended at. A wire's report that only
         // interrupts the stream may come between any two frames, so it starts nothing again that takes whole frames.

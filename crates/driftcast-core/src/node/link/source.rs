@@ -1,6 +1,6 @@
 //! A supply of fresh symbols from a whole payload, minted a little ahead of the link.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 
@@ -72,6 +72,10 @@ pub struct SymbolSource {
     /// The same for those that were substitutes, until the cursor has skipped them.
     borrowed: LeafSet,
     next_block: u32,
+    /// The block that an asker near its end lacks most of. It may have its next turn early, so a lie only changes the order.
+    pub favoured: Option<u32>,
+    /// The blocks that have had their next turn.
+    early: BTreeSet<u32>,
     /// A wire is served one block after another, so that its peer solves each while the next arrives.
     is_in_order: bool,
     batches: VecDeque<Batch>,
@@ -129,6 +133,8 @@ impl SymbolSource {
             borrowed: LeafSet::default(),
             // Many holders that each get a thin share of a channel would otherwise all stay in the first block.
             next_block: rng.u32(..geometry.blocks),
+            favoured: None,
+            early: BTreeSet::new(),
             is_in_order,
             batches: VecDeque::new(),
             proofs: ProofPlanner::default(),
@@ -249,11 +255,19 @@ impl SymbolSource {
         let mut tries = self.geometry.blocks as usize + MAX_BATCHES;
         while tries > 0 && self.batches.iter().map(|batch| self.wanted_of(batch)).sum::<u32>() < ahead_leaves {
             tries -= 1;
-            let Some(block) = self.short_block() else { return };
+            let favoured = self.favoured.filter(|block| self.is_short(*block) && !self.early.contains(block));
+            let Some(block) = favoured.or_else(|| self.short_block()) else { return };
             if !self.make_room() {
                 return;
             }
-            self.next_block = (block + u32::from(!self.is_in_order)) % self.geometry.blocks;
+            if favoured.is_some() {
+                self.early.insert(block);
+            } else {
+                self.next_block = (block + u32::from(!self.is_in_order)) % self.geometry.blocks;
+                if self.early.remove(&block) {
+                    continue;
+                }
+            }
             let Some(leaves) = self.next_leaves(view, block) else {
                 self.owed.remove(&block);
                 continue;
@@ -283,14 +297,16 @@ impl SymbolSource {
         self.batches.len() < MAX_BATCHES
     }
 
-    /// The next block in turn that is owed more than has been ordered for it.
+    /// Whether a block is owed more than has been ordered for it.
+    fn is_short(&self, block: u32) -> bool {
+        let batches = self.batches.iter().filter(|batch| self.geometry.block_of(batch.leaves.start) == block);
+        self.owed(block) as usize > batches.map(|batch| batch.leaves.len()).sum()
+    }
+
+    /// The next block in turn that is short.
     fn short_block(&self) -> Option<u32> {
-        let ordered = |block: u32| -> usize {
-            let batches = self.batches.iter().filter(|batch| self.geometry.block_of(batch.leaves.start) == block);
-            batches.map(|batch| batch.leaves.len()).sum()
-        };
-        let mut in_turn = self.owed.range(self.next_block..).chain(self.owed.range(..self.next_block));
-        in_turn.find(|(block, owed)| **owed as usize > ordered(**block)).map(|(block, _)| *block)
+        let in_turn = self.owed.range(self.next_block..).chain(self.owed.range(..self.next_block));
+        in_turn.map(|(block, _)| *block).find(|block| self.is_short(*block))
     }
 
     /// `None` while nothing of the block's tree is known.
