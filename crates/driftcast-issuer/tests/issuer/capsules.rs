@@ -1,6 +1,7 @@
 //! Capsules of every layout that the issuer gives a log: with tails, gaps, and checkpoints that move or start again.
 
 use driftcast_core::Bytes;
+use driftcast_core::node::{LinkConfig, LinkKind};
 use driftcast_core::statement::Release;
 
 use crate::support::station::{RADIO, Station};
@@ -20,7 +21,8 @@ fn one_frame_for_each_release_keeps_a_device_up_to_date_across_restarts() {
             let release = rig.publish_urgent("list", &bundles[number]);
             gateway.import(rig.issuer.export().unwrap());
             let frame = gateway.node.capsule_frame(&release, 1400).unwrap_or_else(|| panic!("{len}: {release:?}"));
-            let link = truck.node.add_link(truck.now, RADIO.link(0));
+            // Such a frame is a gateway's push. A shared link carries only the capsules that add a step.
+            let link = truck.node.add_link(truck.now, LinkConfig { kind: LinkKind::Wire, ..RADIO.link(0) });
             truck.node.receive(truck.now, link, &frame);
             truck.run_jobs();
             assert!(truck.active("list").as_ref() == Some(&bundles[number]), "{len}: {:?}", release.delivery);
