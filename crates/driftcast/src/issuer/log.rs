@@ -106,6 +106,7 @@ fn cells((number, AuditedLine { record, kind, note, approvers, proof }): (usize,
     let remarks = [
         describe_proof(*proof).map(String::from),
         record.urgent.then(|| "urgent".into()),
+        record.resigned.then(|| "re-signed".into()),
         record.retires.then(|| "retired".into()),
         (!approvers.is_empty()).then(|| format!("approved by {}", approvers.join(" and "))),
         note.as_ref().map(|note| format!("{:?}", note.as_str())),
