@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs real daemons under load and faults, and checks what was seen against the claims in docs/checking.md.
+"""Runs real daemons under load and faults, and checks what was seen against the claims in docs/testing.md.
 
 Needs root, for loop devices. It runs in namespaces of its own, so it has no network but its own loopback, and its
 mounts and processes end with it.

@@ -4,7 +4,7 @@ Script: `fountain_starves_earlier_listener`. Tests: `fountain_shares`.
 
 A listener of 3f2bd40 reads only plain lanes. The [fountain](beam-fountain.md) took their floors, and gave what it saved to its own
 haste and to checkpoints. So that listener missed the ten minutes even where the beam had room for both.
-[The manual](../docs/fountain.md#its-share) has the order that replaced this.
+[`takeover.rs`](../crates/driftcast-core/src/node/link/beam/takeover.rs) has the order that replaced this.
 
 Figures are simulated on one seed at 4 kbit/s, unless they say otherwise. A build that drops the new parts stood for the earlier listener.
 Each fleet has 4 trucks that stay tuned in, 12 that listen one minute in four, and 20 that listen one in fifteen. A cell is the percentage of

@@ -1,7 +1,7 @@
 # One fountain for a beam of many classes
 
 Each class bore its own losses, statements and anchors, so [no floors could keep the ten minutes](bugs/beam-of-many-classes.md).
-[The manual](../docs/fountain.md) has the design. Figures are the trucks' C99 in `sat-classes`, in simulated seconds: first the
+[The specification](../docs/fountain.md) has the format. Figures are the trucks' C99 in `sat-classes`, in simulated seconds: first the
 revocations', and then the worst routine release's. The targets are 90 and 450. They are measured unless marked.
 
 **Roofline (computed).** The beam brings 400 B/s at 20% loss. Headers, proofs, anchors and tables leave 69%, and the fountain has

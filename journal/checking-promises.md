@@ -6,7 +6,7 @@ The excuses for wrong clocks, and the checks of the issuer, are superseded by [c
 
 The simulator and the store's tests share the product's code, and its fake disk is our own idea of a disk. Nothing had
 compared what programs read on real daemons with what publishers had submitted. `bench/promises.py` does
-([docs/checking.md](../docs/checking.md)).
+([docs/testing.md](../docs/testing.md#the-check-of-real-daemons)).
 
 ## Cutting power
 
@@ -147,7 +147,7 @@ Each machine's data and floor are two ext4 file systems on loop devices, mounted
 the journal, and mounts them again. So the kernel really loses what was not synced.
 
 It does not tear sectors, reorder writes in a drive's cache or reset the clock. And ext4 commits one journal for all
-files, so a sync of one file can hide a missing sync of another. The [store's tests](../docs/storage.md#tests) cover the harsher
+files, so a sync of one file can hide a missing sync of another. The [store's tests](../docs/testing.md) cover the harsher
 disk.
 
 The power cuts bite too. With `fdatasync` or `fsync` replaced by a no-op in the devices' daemons, through `LD_PRELOAD`

@@ -13,7 +13,7 @@ from 7.1 to 11 s and `queued-blind` never finished. See [measuring-the-radio.md]
 ## The design
 
 Hints say what to send and who goes first. How much is decided only from what cannot be forged without using the air:
-airtime heard, the device's own waits, and symbols that are genuine and new. [The manual](../docs/relay.md) states the rules.
+airtime heard, the device's own waits, and symbols that are genuine and new. [The threat model](../docs/threat-model.md#a-liar-on-a-radio) states the bounds.
 The bounds on chatter have [their own entry](chatter.md).
 
 ## What each part gains

@@ -29,7 +29,7 @@ right, and the requests to be up to 6 s old.
 ## The second check: gateways, mirrors, budgets and a slow beam
 
 The check of real daemons had only wires, a radio and a fast beam, so it said nothing of the newer links. It gained
-[`--remote`](../docs/checking.md#remote-trucks), which holds those to the 21 claims that it had and to three more.
+[`--remote`](../docs/testing.md#remote-trucks), which holds those to the 21 claims that it had and to three more.
 
 ### What the newer pages promise
 

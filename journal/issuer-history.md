@@ -74,6 +74,7 @@ and without tests, keys, guards, stores and patch building the crate grew from 3
 
 The exhaustive check passed at its first run, to depth 4. Its first version of the old rules proved little: two of them failed
 in two steps merely because they had no alarm. Each must now be caught sending a device back, which takes 4 to 6 steps.
+With all 57 steps, depth 4 has 2.6 million states. The smaller sets have 3.0 million at depth 7, and a rebuilt issuer 0.1 million at depth 6.
 
 The random explorer, with a bucket and without its excuses for forks and meetings, found what the model leaves out:
 

@@ -14,7 +14,7 @@ that it would never use. And a long release of its own took every byte, so that 
 
 - **Tries.** There is one report timer, spent or not. On a wire that costs either end a budget, the pause doubles until something verified comes.
 - **Probes.** From the fifth, a try is paid as `Traffic::Probe`. The meter limits those to 22% of a day, and never pays them from what the reserve keeps.
-- **Admission.** A payload is asked for by its urgency, its signed size and whom it is for. [relay.md](../docs/relay.md#wires-with-a-budget) has the table.
+- **Admission.** A payload is asked for by its urgency, its signed size and whom it is for. [`budget/admission.rs`](../crates/driftcast-core/src/node/link/budget/admission.rs) has the rules.
 
 | How to share the probes' quarter | Why not |
 |---|---|

@@ -93,3 +93,23 @@ shaped interface, and a bridge reflects the frames back.
 The second row's real runs fell into two groups. I take it that the program had caught a request that chose the gate's own label,
 which keeps the gate sending, while the simulated liar had not. The frames were not recorded, and the simulator did not give 19 MB with
 other replayed requests (11.6 and 16.4), so this is not proved. Both sides now replay an open request.
+
+## Real daemons against the simulator, with capsules
+
+`bench/shaped.py` runs a gate and 39 trucks as real daemons, on a multicast link that one token bucket holds to 3 Mbit/s and that
+loses a fifth of each receiver's frames. A program replays a request to the gate ten times a second. The script simulates the same
+scenario, and fails if the times or the bytes differ by over 30%. The bucket gives turns, so collisions are not compared.
+
+In one run on a busy 32-core AMD EPYC, the real daemons took 0.99 times as long as the simulated ones for four releases, and both put
+19.7 MB on the link.
+
+`bench/shaped_beam.py` does the same for a real issuer and 100 daemons on a 4 kbit/s beam, which the script shapes, with 600 ms of latency and
+10% loss. Trucks tune in during the 100 s after a revocation. It fails if the mean waits differ by over a fifth. These are seconds on the same
+machine, over seeds 1 and 2, or seed 1 for the last row.
+
+| Issuer | Trucks | Real: mean; C99 | Simulated |
+|---|---|---|---|
+| with capsules | with capsules | 3.06; 5.3 | 2.96; 5.0 |
+| 3f2bd40 | 3f2bd40 | 3.95; 7.7 | 3.94; 8.3 |
+| 3f2bd40 | with capsules | 3.92; 8.5 | |
+| with capsules | 3f2bd40, which skips capsules | 58; 121 | |

@@ -3,7 +3,7 @@
 ## The question
 
 On 28 machines the fleet had broken reach, and we blamed overload without proof. With 351 devices on a core in place of 2,507, and in
-real time, nobody missed any release, and truck C99 fell from 78.7 s to 4.9 s. `docs/fleet.md` has the figures. The code had changed too, so
+real time, nobody missed any release, and truck C99 fell from 78.7 s to 4.9 s. The code had changed too, so
 this shows that the fleet works, and not which change mattered.
 
 I expected CPU to break first, in the wave over the wires, as it had before. The median machine was at 28%.

@@ -1,4 +1,4 @@
-"""The claims of docs/checking.md. Each is a function of the record alone, and yields what contradicts it."""
+"""The claims of docs/testing.md. Each is a function of the record alone, and yields what contradicts it."""
 
 import math
 import re

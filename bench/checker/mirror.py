@@ -23,7 +23,7 @@ STALE, LAGGING, HALVED, CUT_SHORT, CHANGED = "stale_cache", "head_before_files",
 
 
 def releases_in(head: bytes) -> list[tuple[str, int, str]]:
-    """Each entry's class id, version and statement's file, by docs/https.md. A torn head raises an error."""
+    """Each entry's class id, version and statement's file, by docs/transports.md. A torn head raises an error."""
     reader = Reader(head)
 
     def entry() -> tuple[str, int, str]:

@@ -1,4 +1,4 @@
-"""The claims of docs/checking.md about gateways, mirrors and carriers' bills."""
+"""The claims of docs/testing.md about gateways, mirrors and carriers' bills."""
 
 from itertools import pairwise
 

@@ -1,6 +1,6 @@
 """A sensor with `--class own` is on a 4 kbit/s wire. While it was off, N (6) other classes each got a revocation of OTHER (50 KB), and its own
 class got a release of SIZE (60 KB; urgent unless OWN=routine), which takes three minutes alone. K scales the rate and the ten minutes.
-Right: it has its own release within ten minutes ("its own revocations go first", docs/relay.md).
+Right: it has its own release within ten minutes, since its own revocations go first.
 With --control the other classes' releases are routine. With V=old each revocation has since been replaced by a routine release, and the sensor is new.
 Exit 0: right; 1: fault; 2: could not test."""
 

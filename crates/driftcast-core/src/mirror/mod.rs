@@ -1,7 +1,7 @@
 //! A mirror: a relay's statements and symbols as static files, which any web server can hand out.
 //!
 //! Two small files change, the [`Head`] and the [`Heartbeats`]. Every other is named by its content. Nothing in a mirror
-//! is trusted. `docs/https.md` specifies the format.
+//! is trusted. `docs/transports.md` specifies the format.
 
 mod block;
 mod head;

@@ -1,4 +1,4 @@
-//! The virtual time that a task is charged. `docs/simulator.md` says how the rates were measured.
+//! The virtual time that a task is charged. The measured rates are from one core of an AMD EPYC.
 
 use driftcast_core::lab::{Effort, Spent};
 use driftcast_core::node::JobKind;
@@ -7,9 +7,11 @@ use crate::harness::TaskKind;
 use crate::scenario::{DEFAULT_SYNC_US, DeviceId, Scenario};
 
 /// Signing, and the typical search for a stamp of 24 bits (one more than the default) on 8 cores, whatever the scenario's bits.
+/// The issuer's example `publish_times` measured it.
 const STAMP_US: u64 = 250_000;
 
-/// The nanoseconds that each unit of effort takes.
+/// The nanoseconds that each unit of effort takes. The example `charges` fitted them to the lists in `testdata/histories`:
+/// plain, in gzip and in xz.
 const EFFORTS_NS: [(Effort, u64); 6] = [
     (Effort::SlowCodec, 14),
     (Effort::Expand, 5),
@@ -52,6 +54,8 @@ impl Costs {
     }
 }
 
+/// The rates of solving, indexing, minting and assembling are medians of what `sim --trace DEVICE --no-shortcuts` prints. Those
+/// of writing, sealing, recompressing and checking a file are assumed.
 fn stated_us(kind: TaskKind, bytes: u64) -> u64 {
     let (fixed_us, bytes_per_us) = match kind {
         TaskKind::Job(JobKind::Remove) | TaskKind::Confer => (100, 1),

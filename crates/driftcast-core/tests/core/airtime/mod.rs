@@ -1,4 +1,4 @@
-//! The ceiling and the floor of docs/relay.md, against whatever frames a neighbour sends.
+//! The ceiling and the guaranteed rate of docs/threat-model.md, against whatever frames a neighbour sends.
 
 mod channel;
 mod liar;
