@@ -10,6 +10,8 @@ use tracing_subscriber::filter::filter_fn;
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
 use tracing_subscriber::prelude::*;
 
+use crate::config::Rereader;
+pub use crate::secrets::without_secrets;
 use crate::{config, device, fleet, issuer, manual, process};
 
 /// Delivers signed policy bundles to rarely connected devices over any link.
@@ -58,34 +60,6 @@ enum Command {
     },
 }
 
-/// An error may quote any argument, such as a PKCS#11 URI with its PIN, or a mirror's address with a login or a token.
-pub fn without_secrets(message: &str) -> String {
-    let value_at = |word: &str| {
-        ["pin-value=", "?token=", "&token="].iter().filter_map(|key| Some(word.find(key)? + key.len())).min()
-    };
-    let hide = |word: &str| match value_at(&word.to_ascii_lowercase()) {
-        Some(at) => format!("{}...{}", &word[..at], &word[word.trim_end().len()..]),
-        None => match word.split_once("://").zip(word.rsplit_once('@')) {
-            Some(((scheme, _), (_, rest))) if scheme.starts_with(['\'', '"']) && scheme[1..].starts_with("http") => {
-                format!("{scheme}://...@{rest}")
-            }
-            _ => word.into(),
-        },
-    };
-    message.split_inclusive(char::is_whitespace).map(hide).collect()
-}
-
-/// The arguments of the command that is running, with what its `--config` file says now.
-pub(crate) fn reread<T: FromArgMatches>() -> anyhow::Result<T> {
-    let parse = || {
-        let args: Vec<_> = std::env::args_os().collect();
-        let all = config::apply(Cli::command(), &args)?.try_get_matches_from(args)?;
-        let own = std::iter::successors(Some(&all), |matches| Some(matches.subcommand()?.1)).last();
-        anyhow::Ok(T::from_arg_matches(own.unwrap_or(&all))?)
-    };
-    parse().map_err(|error| anyhow::anyhow!(without_secrets(&format!("{error:#}"))))
-}
-
 /// Runs the command that the process's arguments name.
 pub fn main() -> anyhow::Result<ExitCode> {
     LazyLock::force(&process::BEGAN);
@@ -114,8 +88,8 @@ pub fn main() -> anyhow::Result<ExitCode> {
         .with(filter_fn(move |it| cli.log >= LevelFilter::DEBUG || !it.target().starts_with("object_store")))
         .init();
     match cli.command {
-        Command::Issuer(command) => command.run(),
-        Command::Device(command) => command.run(),
+        Command::Issuer(command) => command.run(Rereader(Cli::command)),
+        Command::Device(command) => command.run(Rereader(Cli::command)),
         Command::Panel(command) => command.run(),
         Command::Approve(args) => args.run(),
         Command::Fleet(command) => command.run(),

@@ -7,9 +7,11 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::builder::ValueParser;
 use clap::parser::ValueSource;
-use clap::{Arg, ArgAction, ArgMatches, Command, ValueHint};
+use clap::{Arg, ArgAction, ArgMatches, Command, FromArgMatches, ValueHint};
 use toml::Spanned;
 use toml::de::{DeTable, DeValue};
+
+use crate::secrets::without_secrets;
 
 /// Far above any real file; it stops `--config /dev/zero` or a bundle given by mistake.
 const MAX_CONFIG_BYTES: u64 = 1_000_000;
@@ -18,6 +20,23 @@ const MAX_CONFIG_BYTES: u64 = 1_000_000;
 struct Setting {
     key: String,
     values: Vec<OsString>,
+}
+
+/// Lets a daemon read its settings again. It holds the function that describes the whole command line.
+#[derive(Clone, Copy)]
+pub struct Rereader(pub fn() -> Command);
+
+impl Rereader {
+    /// The arguments of the command that is running, with what its `--config` file says now.
+    pub fn read<T: FromArgMatches>(self) -> Result<T> {
+        let parse = || {
+            let args: Vec<_> = std::env::args_os().collect();
+            let all = apply(self.0(), &args)?.try_get_matches_from(args)?;
+            let own = std::iter::successors(Some(&all), |matches| Some(matches.subcommand()?.1)).last();
+            anyhow::Ok(T::from_arg_matches(own.unwrap_or(&all))?)
+        };
+        parse().map_err(|error| anyhow!(without_secrets(&format!("{error:#}"))))
+    }
 }
 
 /// Returns `command` with the defaults that the `--config` file in `args`, if any, gives it.

@@ -61,6 +61,7 @@ pub mod link;
 mod manual;
 mod mirror;
 mod process;
+mod secrets;
 mod services;
 mod words;
 

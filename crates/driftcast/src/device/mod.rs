@@ -25,6 +25,7 @@ pub use place::{Place, has_entries, has_marker};
 
 use self::owner::{MakesFloor, as_owner};
 use self::status::StatusArgs;
+use crate::config::Rereader;
 use crate::daemon::{control, settings};
 use crate::files;
 use crate::link::LinkArgs;
@@ -136,11 +137,11 @@ pub struct CarryArgs {
 }
 
 impl Command {
-    pub fn run(self) -> Result<ExitCode> {
+    pub fn run(self, rereader: Rereader) -> Result<ExitCode> {
         match self {
             Self::Init(args) => init(&args)?,
             Self::Adopt(args) => adopt(&args)?,
-            Self::Run(args) => run::run(args)?,
+            Self::Run(args) => run::run(args, rereader)?,
             Self::Check(args) => check::check(&args)?,
             Self::Status(args) => return status::run(&args),
             Self::Export(args) => export::export(&args)?,

@@ -12,25 +12,28 @@ use super::RunArgs;
 use super::check::check_reloadable;
 use super::owner::{MakesFloor, as_owner, is_roots_daemon, other_owner};
 use super::ports::Ports;
+use crate::config::Rereader;
 use crate::daemon::{Handle, Setup, enforced_limit_bytes, memory_limit_bytes, retry};
+use crate::files;
 use crate::services::checks::Checker;
 use crate::services::{Served, checks, hooks, refuse_changes};
-use crate::{cli, files};
 
-pub fn run(args: RunArgs) -> Result<()> {
+pub fn run(args: RunArgs, rereader: Rereader) -> Result<()> {
     let (setup, newest) = setup(&args)?;
     let owner = other_owner(&setup.paths.data).filter(|_| !is_roots_daemon(&setup.paths));
-    let Some(owner) = owner else { return serve(setup, newest, args) };
+    let Some(owner) = owner else { return serve(setup, newest, args, rereader) };
     warn!(
         "{} belongs to user {}, so the daemon, its checks and its hooks run as that user",
         args.place.data.display(),
         owner.uid()
     );
     // Hooks and other commands are told these paths, so the owner must be able to use them as they are.
-    as_owner(&setup.paths.clone(), MakesFloor(args.place.has_chosen(&setup.paths)), |_| serve(setup, newest, args))
+    as_owner(&setup.paths.clone(), MakesFloor(args.place.has_chosen(&setup.paths)), |_| {
+        serve(setup, newest, args, rereader)
+    })
 }
 
-fn serve(setup: Setup, newest: Vec<Release>, mut args: RunArgs) -> Result<()> {
+fn serve(setup: Setup, newest: Vec<Release>, mut args: RunArgs, rereader: Rereader) -> Result<()> {
     let (mirrors, fleet) = (args.mirrors.open(&setup, None)?, setup.trust.fleet());
     let mut daemon = Served::open_from(setup, newest, &args.api, args.hooks.clone())?;
     if args.battery {
@@ -42,7 +45,7 @@ fn serve(setup: Setup, newest: Vec<Release>, mut args: RunArgs) -> Result<()> {
     mirrors.start(&daemon.handle())?;
     info!("{} is ready", args.place.data.display());
     let outcome = daemon.run(|running| {
-        let (new, Setup { config, links, .. }) = reread(&args, fleet)?;
+        let (new, Setup { config, links, .. }) = reread(rereader, &args, fleet)?;
         // Only this step can still be refused, so it comes first.
         locked(&running.tuner).change_links(links)?;
         // A new class must find its check in place.
@@ -71,8 +74,8 @@ fn remember(args: &RunArgs, daemon: Handle) -> Result<retry::Kept> {
 }
 
 /// The settings as they are now, if a daemon with the `old` ones can change to them.
-fn reread(old: &RunArgs, fleet: FleetId) -> Result<(RunArgs, Setup)> {
-    let new: RunArgs = cli::reread()?;
+fn reread(rereader: Rereader, old: &RunArgs, fleet: FleetId) -> Result<(RunArgs, Setup)> {
+    let new: RunArgs = rereader.read()?;
     refuse_changes([
         ("data or floor", (&new.place.data, &new.place.floor) == (&old.place.data, &old.place.floor)),
         ("api", new.api.api == old.api.api),

@@ -69,7 +69,7 @@ pub enum Command {
 }
 
 impl Command {
-    pub fn run(self) -> Result<ExitCode> {
+    pub fn run(self, rereader: crate::config::Rereader) -> Result<ExitCode> {
         match self {
             Self::Init(args) => args.run(),
             Self::Publish(args) => args.run(),
@@ -77,7 +77,7 @@ impl Command {
             Self::Retire(args) => args.run(),
             Self::Submit(args) => args.run(),
             Self::Settle(args) => args.run(),
-            Self::Run(args) => args.run(),
+            Self::Run(args) => args.run(rereader),
             Self::Log(args) => args.run(),
             Self::Status(args) => args.run(),
             Self::Export(args) => args.run(),

@@ -16,6 +16,7 @@ use tracing::{info, warn};
 
 use super::Place;
 use super::status::{alarms, describe_losses, doubts, is_in_doubt, is_lost, is_suspect, note_lost};
+use crate::config::Rereader;
 use crate::daemon::control::{self, Request};
 use crate::daemon::{Clock, Handle, IssuerReport, Setup};
 use crate::link::{Direction, LinkArgs, LinkSpec};
@@ -51,7 +52,7 @@ pub struct RunArgs {
 }
 
 impl RunArgs {
-    pub fn run(self) -> Result<()> {
+    pub fn run(self, rereader: Rereader) -> Result<()> {
         let issuer = self.place.open()?;
         // An outage of the store must not stop the relaying of what this machine has.
         let (paths, trust, links) =
@@ -85,7 +86,7 @@ impl RunArgs {
         mirrors.start(&daemon.handle())?;
         info!("{} is ready", self.place.issuer.display());
         daemon.run(|running| {
-            let new: Self = crate::cli::reread()?;
+            let new: Self = rereader.read()?;
             refuse_changes([
                 ("issuer", new.place.issuer == self.place.issuer),
                 ("api", new.api.api == self.api.api),
