@@ -51,17 +51,17 @@ impl Store {
     /// As [`Self::enrol`], and the device never activates anything older than the releases in `file`.
     pub fn enrol_from(disk: &dyn Disk, paths: &Paths, file: &TrustFile) -> Result<Enrolment, StoreError> {
         let trust = &file.trust;
-        let mut claim = Claim::take(disk, paths, trust)?;
-        claim.require(file);
-        let [data_lock, _floor_lock] = claim.locks;
+        let mut custody = Custody::take(disk, paths, trust)?;
+        custody.require(file);
+        let [data_lock, _floor_lock] = custody.locks;
         let _data_lock = data_lock?;
         let entries = disk.list(&paths.data).map_err(cannot("list", &paths.data))?;
-        let has_run = claim.found.any_file
+        let has_run = custody.found.any_file
             || (entries.iter().map(|entry| paths.data.join(&entry.name)))
                 .any(|path| path == paths.marker() || paths.subdirs().contains(&path));
-        let mut floor = claim.floor;
+        let mut floor = custody.floor;
         let enrolment = match (floor.enrolled, has_run) {
-            _ if claim.unmarked_boot.is_some() => Enrolment::Volatile,
+            _ if custody.unmarked_boot.is_some() => Enrolment::Volatile,
             (true, _) => Enrolment::AlreadyEnrolled,
             (false, true) => Enrolment::FloorLost,
             (false, false) => Enrolment::Fresh,
@@ -82,7 +82,7 @@ impl Store {
             let floor = Found::read(disk, paths)?.merged().and_then(|floor| Some((floor.trust()?, floor)));
             floor.ok_or_else(|| StoreError::NoFloor { dir: paths.floor.clone() })
         };
-        let _claim = Claim::take(disk, paths, &read()?.0)?;
+        let _claim = Custody::take(disk, paths, &read()?.0)?;
         let (_, mut floor) = read()?;
         floor.enrolled = true;
         let making = if adoption == Adoption::Image { Making::Image } else { Making::Bound };
@@ -109,12 +109,12 @@ impl Store {
         cap_bytes: u64,
     ) -> Result<(Self, Recovered), StoreError> {
         let trust = &file.trust;
-        let mut claim = Claim::take(&*disk, paths, trust)?;
-        if !claim.floor.enrolled {
-            claim.require(file);
+        let mut custody = Custody::take(&*disk, paths, trust)?;
+        if !custody.floor.enrolled {
+            custody.require(file);
         }
-        let [data_lock, floor_lock] = claim.locks.map(Result::ok);
-        if let [Some(floor), Some(twin)] = &claim.found.copies
+        let [data_lock, floor_lock] = custody.locks.map(Result::ok);
+        if let [Some(floor), Some(twin)] = &custody.found.copies
             && floor == twin
         {
             floor.mark_older(&*disk, paths);
@@ -123,35 +123,35 @@ impl Store {
         // Whatever has appeared in a directory that could not be made is another process's.
         files.retain(|(path, _)| data_lock.is_some() || !path.starts_with(&paths.data));
         let has_dir = |dir: &PathBuf| files.iter().any(|(path, entry)| path == dir && entry.is_dir);
-        let laid_out = claim.marker_intact && floor_lock.is_some() && paths.subdirs().iter().all(has_dir);
-        let making = claim.found.making.unwrap_or(Making::Makeshift);
+        let laid_out = custody.marker_intact && floor_lock.is_some() && paths.subdirs().iter().all(has_dir);
+        let making = custody.found.making.unwrap_or(Making::Makeshift);
         let mut store = Self {
             disk: Meter::new(disk.clone(), cap_bytes, &files),
             first_root: trust.roots()[0].clone(),
             paths: paths.clone(),
             state: Mutex::new(State {
-                floor: claim.floor,
+                floor: custody.floor,
                 doubt: None,
-                seen_floors: claim.found.copies.iter().flatten().cloned().collect(),
+                seen_floors: custody.found.copies.iter().flatten().cloned().collect(),
                 is_laid_out: laid_out,
                 has_lost_cache: false,
                 has_risen: false,
                 making,
-                was_vacant: claim.was_vacant,
+                was_vacant: custody.was_vacant,
                 has_owned: data_lock.is_some(),
                 data_lock,
                 floor_lock,
             }),
             repairs: Vec::new(),
-            is_makeshift: (!claim.was_vacant && making == Making::Makeshift).into(),
+            is_makeshift: (!custody.was_vacant && making == Making::Makeshift).into(),
             check: Default::default(),
         };
-        let recovered = store.recover(claim.trust, &claim.found, &files, &Patience::with(disk))?;
+        let recovered = store.recover(custody.trust, &custody.found, &files, &Patience::with(disk))?;
         // An earlier release's floor on a bare mount point may be believed at this start, but is not at the next.
-        let is_makeshift = claim.found.making == Some(Making::Makeshift);
-        let disbelief = claim.found.disbelief.or(is_makeshift.then_some(Disbelief::Makeshift));
+        let is_makeshift = custody.found.making == Some(Making::Makeshift);
+        let disbelief = custody.found.disbelief.or(is_makeshift.then_some(Disbelief::Makeshift));
         store.repairs.extend(disbelief.map(|disbelief| disbelief.explain(paths)));
-        if let Some(boot) = claim.unmarked_boot {
+        if let Some(boot) = custody.unmarked_boot {
             store.repairs.push(format!(
                 "{} is on an overlay in RAM, where each boot brings back an older floor, so this device activates \
                  only what a fresh statement vouches for; give --floor a directory on lasting storage",
@@ -165,7 +165,7 @@ impl Store {
 }
 
 /// The right to change a store: it is locked, of our format, and of our fleet.
-struct Claim {
+struct Custody {
     /// On the data and on the floor, unless a full disk has no room for that directory.
     locks: [Result<Lock, StoreError>; 2],
     marker_intact: bool,
@@ -179,7 +179,7 @@ struct Claim {
     was_vacant: bool,
 }
 
-impl Claim {
+impl Custody {
     fn take(disk: &dyn Disk, paths: &Paths, given: &Trust) -> Result<Self, StoreError> {
         paths.refuse_overlap()?;
         // Once before anything is made, so that a refusal leaves no trace, and once under the lock.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::Node;
 use super::coverage::{Claim, Coverage, Digests, Gaps, Ledger};
-use super::link::{needy, standing};
+use super::link::{needy, synopsis};
 use crate::{Now, Version};
 
 impl Node {
@@ -58,7 +58,7 @@ impl Node {
         let (catalog, mut clock) = (&self.state.catalog, self.state.for_status().clock);
         clock.observe(now);
         let time_ms = clock.time_ms(super::clock::millis(now.uptime));
-        ledger.follow(catalog, (self.digest(), standing(catalog).urgent_digest), now.uptime, time_ms);
+        ledger.follow(catalog, (self.digest(), synopsis(catalog).urgent_digest), now.uptime, time_ms);
         self.state.ledger = Some(ledger);
     }
 }

@@ -135,12 +135,12 @@ pub struct PeerState {
     pub mtu: u32,
     /// It has its default if the part ends before it.
     #[serde(skip)]
-    pub standing: Standing,
+    pub synopsis: Synopsis,
 }
 
 /// What lets two ends find an urgent release without their inventories, and save a spent budget for it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Standing {
+pub struct Synopsis {
     /// Whether the sender's budget holds ordinary data back.
     pub holds_back: bool,
     /// Whether the sender has lost its floor, and can activate nothing without a new heartbeat.
@@ -160,7 +160,7 @@ pub struct Search {
     /// The sum of the urgent versions. Of two ends with the same newest one, the lower sum surely lacks something.
     pub urgent_sum: Option<u64>,
     /// The only classes whose releases the sender can pay for. An end that hears this says it too, if only with no class.
-    /// Once both say it, their standings cover only the classes that either has named.
+    /// Once both say it, their synopses cover only the classes that either has named.
     pub classes: Option<ClassFilter>,
 }
 

@@ -6,7 +6,7 @@ mod hints;
 use serde::Serialize;
 
 pub use self::hints::{
-    Advert, Awaited, ClassFilter, Inventory, Lacking, LeafMap, PeerState, Priority, Request, Search, Standing,
+    Advert, Awaited, ClassFilter, Inventory, Lacking, LeafMap, PeerState, Priority, Request, Search, Synopsis,
 };
 use crate::capsule::{self, Shard};
 use crate::encoding;
@@ -104,9 +104,9 @@ impl<'a> Part<'a> {
                         Self::Request(Request { is_jammed: encoding::take(&mut body).unwrap_or(false), ..request })
                     }),
                     PEER_STATE => encoding::take(&mut body).map(|state| {
-                        let standing = encoding::take(&mut body).unwrap_or_default();
+                        let synopsis = encoding::take(&mut body).unwrap_or_default();
                         let search = encoding::take(&mut body).unwrap_or_default();
-                        Self::PeerState(PeerState { standing: Standing { search, ..standing }, ..state })
+                        Self::PeerState(PeerState { synopsis: Synopsis { search, ..synopsis }, ..state })
                     }),
                     HEAD | fountain::DESCRIPTION => Some(Self::Head(body)),
                     fountain::BRANCH => fountain::take_branch(body),
@@ -177,9 +177,9 @@ impl Request {
 impl PeerState {
     /// Appends the part to a frame.
     pub fn write(&self, out: &mut Vec<u8>) {
-        match self.standing.search == Search::default() {
-            true => write_part(out, PEER_STATE, &(self, self.standing)),
-            false => write_part(out, PEER_STATE, &(self, self.standing, self.standing.search)),
+        match self.synopsis.search == Search::default() {
+            true => write_part(out, PEER_STATE, &(self, self.synopsis)),
+            false => write_part(out, PEER_STATE, &(self, self.synopsis, self.synopsis.search)),
         }
     }
 }

@@ -112,7 +112,7 @@ pub enum Follows {
 
 /// All that a release takes from the state. While this stays the same, a signed release is still the right one.
 #[derive(PartialEq, Eq)]
-struct Plan {
+struct Basis {
     trust: Trust,
     /// The class's own release, whose files are kept in any case.
     entry: Option<Entry>,
@@ -133,7 +133,7 @@ struct Plan {
 
 /// A release that waits for its commit, with its files saved.
 struct Draft {
-    plan: Plan,
+    basis: Basis,
     publication: Publication,
     files: Files,
 }
@@ -197,10 +197,10 @@ pub(crate) fn decide(
         }
         let signer = admit(machine, &ledger, class)?;
         let key = signing::release_key(machine, ledger.trust.root(), class)?;
-        let plan = plan(machine, &ledger, class, signer, decision, now, past)?;
-        let Draft { publication, files, .. } = match draft.take().filter(|draft| draft.plan == plan) {
+        let basis = basis(machine, &ledger, class, signer, decision, now, past)?;
+        let Draft { publication, files, .. } = match draft.take().filter(|draft| draft.basis == basis) {
             Some(same) => draft.insert(same),
-            None => draft.insert(sign_draft(machine, class, plan, &decision.content, &key, progress)?),
+            None => draft.insert(sign_draft(machine, class, basis, &decision.content, &key, progress)?),
         };
         attester.add_release(
             state,
@@ -257,9 +257,9 @@ pub(crate) fn rehearse(
     progress: &dyn Fn(Stage),
 ) -> Result<Record> {
     let (ledger, signer) = admit_now(machine, machine.read()?, class)?;
-    let plan = plan(machine, &ledger, class, signer, decision, decision.now, None)?;
-    let shelf = Shelf::open(&machine.stores, &plan.trust, class, plan.entry.as_ref())?;
-    let (body, _, built) = build(machine, &plan, &shelf, &decision.content, progress)?;
+    let basis = basis(machine, &ledger, class, signer, decision, decision.now, None)?;
+    let shelf = Shelf::open(&machine.stores, &basis.trust, class, basis.entry.as_ref())?;
+    let (body, _, built) = build(machine, &basis, &shelf, &decision.content, progress)?;
     Ok(record(machine, &body, &built, signer))
 }
 
@@ -344,7 +344,7 @@ fn admit(machine: &Machine, ledger: &Ledger, class: &ClassName) -> Result<Public
 }
 
 /// It is dated `now`, and its version is no lower than that of the time `past`.
-fn plan(
+fn basis(
     machine: &Machine,
     ledger: &Ledger,
     class: &ClassName,
@@ -352,7 +352,7 @@ fn plan(
     decision: &Decision,
     now: Timestamp,
     past: Option<Timestamp>,
-) -> Result<Plan> {
+) -> Result<Basis> {
     let is_urgent = decision.urgent;
     if !is_urgent {
         routine::check(machine, ledger, class, key, &decision.content)?;
@@ -400,7 +400,7 @@ fn plan(
     };
     let revoked_before = revoked_before.filter(|epoch| !routine::outlasted(&ledger.trust, key, class, *epoch));
     lineage.revoked_before = revoked_before.or(crosses_roots.then_some(1));
-    Ok(Plan {
+    Ok(Basis {
         trust: ledger.trust.clone(),
         entry: own.map(|(entry, _)| entry.clone()),
         rivals: ledger.state.stocked(class).filter(|entry| own.is_none_or(|(own, _)| own != *entry)).cloned().collect(),
@@ -432,19 +432,19 @@ fn follows(ledger: &Ledger, class: &ClassName) -> Follows {
 fn sign_draft(
     machine: &Machine,
     class: &ClassName,
-    plan: Plan,
+    basis: Basis,
     content: &Content,
     key: &Key,
     progress: &dyn Fn(Stage),
 ) -> Result<Draft> {
-    let shelf = Shelf::open(&machine.stores, &plan.trust, class, plan.entry.as_ref())?;
-    let (body, bundle, built) = build(machine, &plan, &shelf, content, progress)?;
+    let shelf = Shelf::open(&machine.stores, &basis.trust, class, basis.entry.as_ref())?;
+    let (body, bundle, built) = build(machine, &basis, &shelf, content, progress)?;
     progress(Stage::Signing);
-    let release = signing::sign(machine, &body, &plan.trust, key)?;
-    let shelf = shelf.with_all_of(&plan.trust, &plan.rivals)?;
+    let release = signing::sign(machine, &body, &basis.trust, key)?;
+    let shelf = shelf.with_all_of(&basis.trust, &basis.rivals)?;
     let (files, record) = (shelf.add(&body, &bundle, &built.added)?, record(machine, &body, &built, key.public()));
-    let publication = Publication { release, record, follows: plan.follows.clone(), trouble: None };
-    Ok(Draft { publication, plan, files })
+    let publication = Publication { release, record, follows: basis.follows.clone(), trouble: None };
+    Ok(Draft { publication, basis, files })
 }
 
 fn record(machine: &Machine, body: &ReleaseBody, built: &Built, key: PublicKey) -> Record {
@@ -453,7 +453,7 @@ fn record(machine: &Machine, body: &ReleaseBody, built: &Built, key: PublicKey) 
 
 fn build(
     machine: &Machine,
-    plan: &Plan,
+    basis: &Basis,
     shelf: &Shelf<'_>,
     content: &Content,
     progress: &dyn Fn(Stage),
@@ -461,34 +461,34 @@ fn build(
     let class = shelf.class;
     let has_class = match content {
         Content::Bundle(_) => true,
-        Content::Earlier(_) | Content::Named(_) => plan.entry.is_some(),
-        Content::Nothing | Content::EmptyForOpa(_) => plan.may_exist,
+        Content::Earlier(_) | Content::Named(_) => basis.entry.is_some(),
+        Content::Nothing | Content::EmptyForOpa(_) => basis.may_exist,
     };
     if !has_class {
         return Err(IssuerError::NoClass(class.clone()));
     }
     let (bundle, retires) = resolve(machine, shelf, content)?;
     let local = machine.stores.without_shared();
-    let local = Shelf::open(&local, &plan.trust, class, plan.entry.as_ref());
-    let opa = plan.opa.check([shelf, local.as_ref().unwrap_or(shelf)], content, &bundle)?;
+    let local = Shelf::open(&local, &basis.trust, class, basis.entry.as_ref());
+    let opa = basis.opa.check([shelf, local.as_ref().unwrap_or(shelf)], content, &bundle)?;
     // The shelf also keeps an older revocation, whose checkpoint devices may have dropped.
     let recent = &shelf.releases[..shelf.releases.len().min(crate::KEPT_VERSIONS)];
-    let recent = if plan.continues_log && !retires { recent } else { &[] };
-    let Plan { restart_position, leaves_gap, .. } = *plan;
-    let site = Site { recent, restart_position, leaves_gap, shelf, mtu: machine.mtu, now: plan.issued };
+    let recent = if basis.continues_log && !retires { recent } else { &[] };
+    let Basis { restart_position, leaves_gap, .. } = *basis;
+    let site = Site { recent, restart_position, leaves_gap, shelf, mtu: machine.mtu, now: basis.issued };
     let built = build::build(&site, &bundle, progress);
     shelf.check()?;
     let built = built.ok_or_else(|| IssuerError::DoesNotRebuild(class.clone()))?;
     let body = ReleaseBody {
         class: class.clone(),
-        version: plan.version,
-        urgent: plan.urgent,
-        issued: plan.issued,
+        version: basis.version,
+        urgent: basis.urgent,
+        issued: basis.issued,
         len: bundle.len() as u64,
         sha256: sha256(&bundle),
         repeats: None,
         retires,
-        lineage: plan.lineage.clone(),
+        lineage: basis.lineage.clone(),
         opa,
         delivery: built.delivery.clone(),
     };

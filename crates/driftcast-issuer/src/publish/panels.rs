@@ -34,9 +34,9 @@ pub(crate) fn propose(
         return Err(IssuerError::NoPanel(class.clone()).into());
     }
     let now = machine.store_time().map_or(decision.now, |latest| decision.now.min(latest));
-    let plan = super::plan(machine, &ledger, class, signer, decision, now, machine.surely_past(now))?;
-    let shelf = Shelf::open(&machine.stores, &plan.trust, class, plan.entry.as_ref())?;
-    let (body, _, built) = super::build(machine, &plan, &shelf, &decision.content, progress)?;
+    let basis = super::basis(machine, &ledger, class, signer, decision, now, machine.surely_past(now))?;
+    let shelf = Shelf::open(&machine.stores, &basis.trust, class, basis.entry.as_ref())?;
+    let (body, _, built) = super::build(machine, &basis, &shelf, &decision.content, progress)?;
     let present = ledger.winner(class).or(ledger.own(class).map(|(_, own)| own));
 
     let mut kept: Vec<_> = body.payloads().chain(present.iter().flat_map(|it| it.payloads())).collect();

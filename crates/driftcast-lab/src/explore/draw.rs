@@ -6,7 +6,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 
 use super::pairs;
-use super::plan::{Meeting, Plan};
+use super::plot::{Meeting, Plot};
 use crate::link::Access;
 use crate::scenario::{
     Action, Behaviour, BundleSpec, FaultSpec, GroupSpec, HostileSpec, Kind, LinkSpec, RotationSpec, Spec,
@@ -29,11 +29,11 @@ const FAULT_GAP_S: f64 = 0.6;
 const YEAR_S: f64 = 365.25 * 86_400.0;
 
 /// The whole story, and then its beginnings, each with the two-device check at its end.
-pub(super) fn draw(seed: u64) -> Vec<Plan> {
+pub(super) fn draw(seed: u64) -> Vec<Plot> {
     let mut rng = Dice(Rng::with_seed(seed));
     let spec = Spec { name: format!("explore-{seed}"), seed, contacts: "contacts.csv".into(), ..Spec::default() };
-    let plan = Plan { spec, storm_s: rng.u32(30..=400).into(), ..Plan::default() };
-    let mut draw = Draw { rng, plan, largest: BTreeMap::new(), honest: Vec::new(), hostile: Vec::new() };
+    let plot = Plot { spec, storm_s: rng.u32(30..=400).into(), ..Plot::default() };
+    let mut draw = Draw { rng, plot, largest: BTreeMap::new(), honest: Vec::new(), hostile: Vec::new() };
     draw.bundles();
     draw.devices();
     draw.hostiles();
@@ -41,13 +41,13 @@ pub(super) fn draw(seed: u64) -> Vec<Plan> {
     draw.rotations();
     draw.faults();
     draw.calm();
-    let mut plans = vec![draw.plan.clone()];
+    let mut plans = vec![draw.plot.clone()];
     for _ in 0..PAIRINGS {
         // A meeting's end, or any moment in it, leaves devices with part of what they need.
-        let Meeting { start_s, end_s, .. } = *draw.rng.pick(&draw.plan.meetings);
+        let Meeting { start_s, end_s, .. } = *draw.rng.pick(&draw.plot.meetings);
         let at_s = if draw.rng.bool() { end_s } else { start_s + draw.rng.log_uniform(0.05..=60.0) };
         plans.push(pairs::paired(
-            &draw.plan,
+            &draw.plot,
             round(at_s.min(end_s)).max(FAULT_GAP_S),
             draw.honest.clone(),
             &mut draw.rng,
@@ -58,7 +58,7 @@ pub(super) fn draw(seed: u64) -> Vec<Plan> {
 
 struct Draw {
     rng: Dice,
-    plan: Plan,
+    plot: Plot,
     /// The length of each class's largest bundle.
     largest: BTreeMap<String, usize>,
     honest: Vec<String>,
@@ -111,10 +111,10 @@ impl Draw {
     fn publish(&mut self, class: &str, bytes: Vec<u8>, at_s: Option<f64>) {
         let largest = self.largest.entry(class.into()).or_default();
         *largest = bytes.len().max(*largest);
-        let file = format!("bundle-{}.bin", self.plan.spec.bundles.len());
-        self.plan.files.insert(file.clone(), Bytes::from(bytes));
+        let file = format!("bundle-{}.bin", self.plot.spec.bundles.len());
+        self.plot.files.insert(file.clone(), Bytes::from(bytes));
         let urgent = at_s.is_some() && self.rng.one_in(3);
-        self.plan.spec.bundles.push(BundleSpec { class: class.into(), file, at_s, urgent });
+        self.plot.spec.bundles.push(BundleSpec { class: class.into(), file, at_s, urgent });
     }
 
     fn devices(&mut self) {
@@ -125,7 +125,7 @@ impl Draw {
             let sizes = self.largest.iter().filter(|(class, _)| taken(class)).map(|(_, len)| *len as f64);
             // Room for the old and the new bundle, a checkpoint and a log: enough, but not for every class.
             let enough_bytes = STORE_BYTES + 6.0 * sizes.sum::<f64>();
-            let preinstalled = self.plan.spec.bundles.iter().any(|bundle| bundle.at_s.is_none());
+            let preinstalled = self.plot.spec.bundles.iter().any(|bundle| bundle.at_s.is_none());
             let cap_bytes = match self.rng.u8(..8) {
                 0 if !preinstalled => self.rng.log_uniform(20_000.0..=enough_bytes),
                 1..4 => enough_bytes,
@@ -133,7 +133,7 @@ impl Draw {
             };
             let (kind, count) = (self.rng.pick([Kind::Truck, Kind::Sensor, Kind::Roadside]), self.rng.u32(1..=3));
             let buffer_mb = Some(cap_bytes / 1e6);
-            self.plan.spec.devices.push(GroupSpec {
+            self.plot.spec.devices.push(GroupSpec {
                 kind,
                 prefix: prefix.into(),
                 count,
@@ -144,7 +144,7 @@ impl Draw {
                 ..GroupSpec::default()
             });
             for name in (0..count).map(|number| format!("{prefix}{number}")) {
-                self.plan.must_converge.extend((cap_bytes >= enough_bytes).then(|| name.clone()));
+                self.plot.must_converge.extend((cap_bytes >= enough_bytes).then(|| name.clone()));
                 self.honest.push(name);
             }
         }
@@ -154,10 +154,10 @@ impl Draw {
         let count = self.rng.pick([0, 0, 1, 1, 2, 3]);
         let group =
             GroupSpec { kind: Kind::Truck, prefix: "h".into(), count, buffer_mb: Some(256.0), ..GroupSpec::default() };
-        self.plan.spec.devices.extend((count > 0).then_some(group));
+        self.plot.spec.devices.extend((count > 0).then_some(group));
         for name in (0..count).map(|number| format!("h{number}")) {
             let (behaviour, ratio) = (self.rng.pick(Behaviour::ALL), self.rng.pick([None, Some(1), Some(5), Some(50)]));
-            self.plan.spec.hostile.push(HostileSpec {
+            self.plot.spec.hostile.push(HostileSpec {
                 devices: name.clone(),
                 behaviour,
                 ratio,
@@ -166,8 +166,8 @@ impl Draw {
             self.hostile.push(name);
         }
         // Stamps this cheap also let some ordinary forgeries through to the signature check.
-        self.plan.spec.stamp_bits = Some(self.rng.pick([6, 10]));
-        self.plan.spec.stamped_forgeries = self.rng.one_in(4).then_some(40);
+        self.plot.spec.stamp_bits = Some(self.rng.pick([6, 10]));
+        self.plot.spec.stamped_forgeries = self.rng.one_in(4).then_some(40);
     }
 
     fn storm(&mut self) {
@@ -190,10 +190,10 @@ impl Draw {
                 devices.truncate(count);
                 // At most a megabyte a meeting, so that a liar on a fast link does not take all of the run's time.
                 let (start_s, most_s) = (self.storm_time(), 8e6 / rate_bps);
-                let end_s = round(start_s + self.rng.log_uniform(0.2..=most_s.min(200.0))).min(self.plan.storm_s);
-                self.plan.meetings.push(Meeting { start_s, end_s, link: name.into(), devices });
+                let end_s = round(start_s + self.rng.log_uniform(0.2..=most_s.min(200.0))).min(self.plot.storm_s);
+                self.plot.meetings.push(Meeting { start_s, end_s, link: name.into(), devices });
             }
-            self.plan.spec.links.insert(name.into(), link);
+            self.plot.spec.links.insert(name.into(), link);
         }
     }
 
@@ -219,7 +219,7 @@ impl Draw {
         for at_s in times {
             let stolen_s = Some(round(last_s + self.rng.f64() * (at_s - last_s)))
                 .filter(|stolen_s| last_s < *stolen_s && self.rng.one_in(2));
-            self.plan.spec.rotations.push(RotationSpec { at_s, stolen_s });
+            self.plot.spec.rotations.push(RotationSpec { at_s, stolen_s });
             last_s = at_s;
         }
     }
@@ -230,23 +230,23 @@ impl Draw {
             let mut starts: Vec<f64> = (0..self.rng.usize(..=rate)).map(|_| self.fault_time()).collect();
             starts.sort_by(f64::total_cmp);
             starts.retain(|at_s| *at_s > FAULT_GAP_S);
-            starts.push(self.plan.storm_s);
+            starts.push(self.plot.storm_s);
             for pair in starts.windows(2).filter(|pair| pair[1] - pair[0] > FAULT_GAP_S) {
                 let (at_s, action) = (pair[0], self.rng.pick(Action::ALL));
                 let for_s = round(self.rng.f64().powi(3) * (pair[1] - at_s - FAULT_GAP_S));
                 let from_s = (action == Action::OldDisk).then(|| round(self.rng.f64() * at_s));
                 let by_s = (action == Action::ClockStep).then(|| self.clock_step());
-                self.plan.spec.faults.push(FaultSpec { at_s, devices: device.clone(), action, for_s, from_s, by_s });
+                self.plot.spec.faults.push(FaultSpec { at_s, devices: device.clone(), action, for_s, from_s, by_s });
             }
         }
     }
 
     /// Half of the faults strike just after something is signed or a meeting begins, when there is work to interrupt.
     fn fault_time(&mut self) -> f64 {
-        let signed = signings(&self.plan.spec.bundles, &self.plan.spec.rotations);
-        let busy: Vec<f64> = signed.chain(self.plan.meetings.iter().map(|meeting| meeting.start_s)).collect();
+        let signed = signings(&self.plot.spec.bundles, &self.plot.spec.rotations);
+        let busy: Vec<f64> = signed.chain(self.plot.meetings.iter().map(|meeting| meeting.start_s)).collect();
         let soon_after = round(self.rng.pick(busy) + self.rng.log_uniform(0.002..=5.0));
-        if self.rng.one_in(2) && soon_after < self.plan.storm_s { soon_after } else { self.storm_time() }
+        if self.rng.one_in(2) && soon_after < self.plot.storm_s { soon_after } else { self.storm_time() }
     }
 
     fn clock_step(&mut self) -> f64 {
@@ -255,8 +255,8 @@ impl Draw {
 
     /// Everyone is within reach of the issuer, directly or down a line of relays.
     fn calm(&mut self) {
-        let start_s = self.plan.storm_s + 1.0;
-        if self.plan.spec.faults.iter().any(|fault| fault.devices == ISSUER && fault.action.loses_data()) {
+        let start_s = self.plot.storm_s + 1.0;
+        if self.plot.spec.faults.iter().any(|fault| fault.devices == ISSUER && fault.action.loses_data()) {
             // What only the issuer held may be gone, and its operator publishes again.
             for (class, len) in self.largest.clone() {
                 let bytes = self.content(len);
@@ -265,7 +265,7 @@ impl Draw {
         }
         let bytes = 2.0 * self.largest.values().sum::<usize>() as f64;
         let mut link = self.link((bytes * 8.0 / CALM_TRANSFER_S).max(4e3), 0.3);
-        let roomy = self.plan.spec.devices.iter().all(|group| group.buffer_mb == Some(256.0));
+        let roomy = self.plot.spec.devices.iter().all(|group| group.buffer_mb == Some(256.0));
         let line: Vec<String> = [ISSUER.to_owned()].into_iter().chain(self.honest.clone()).collect();
         let mut calm_s = CALM_S;
         let parties: Vec<Vec<String>> = match self.rng.u8(..8) {
@@ -288,13 +288,13 @@ impl Draw {
         };
         let end_s = start_s + calm_s;
         let meeting = |devices| Meeting { start_s, end_s, link: CALM_LINK.into(), devices };
-        self.plan.meetings.extend(parties.into_iter().map(meeting));
-        self.plan.spec.links.insert(CALM_LINK.into(), link);
-        self.plan.spec.duration_s = end_s;
+        self.plot.meetings.extend(parties.into_iter().map(meeting));
+        self.plot.spec.links.insert(CALM_LINK.into(), link);
+        self.plot.spec.duration_s = end_s;
     }
 
     fn storm_time(&mut self) -> f64 {
-        round(self.rng.f64() * (self.plan.storm_s - 1.0))
+        round(self.rng.f64() * (self.plot.storm_s - 1.0))
     }
 }
 

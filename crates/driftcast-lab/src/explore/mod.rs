@@ -5,7 +5,7 @@ mod everything;
 pub mod history;
 mod pairs;
 mod passes;
-mod plan;
+mod plot;
 
 use std::io::Write;
 use std::ops::Range;
@@ -15,7 +15,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 
 pub use self::everything::everything_at_once;
-pub use self::plan::{Failure, Plan};
+pub use self::plot::{Failure, Plot};
 use crate::seeds::{self, Seeds};
 
 /// One seed in this many also stands for a story of passes.
@@ -42,9 +42,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let save = |seed, failure: &Failure| {
         say(if args.passes { format!("seed {seed}: {failure}") } else { describe(seed, failure) });
         let Some(out) = &args.out else { return };
-        let Some((plan, failure)) = failure_of(seed) else { return };
-        let (plan, failure) = plan.shrink(failure);
-        match plan.scenario().and_then(|scenario| scenario.save(&out.join(seed.to_string()))) {
+        let Some((plot, failure)) = failure_of(seed) else { return };
+        let (plot, failure) = plot.shrink(failure);
+        match plot.scenario().and_then(|scenario| scenario.save(&out.join(seed.to_string()))) {
             Ok(path) => say(format!("seed {seed}, cut down in {}: {failure}", path.display())),
             Err(error) => eprintln!("seed {seed}: {error:#}"),
         }
@@ -63,14 +63,14 @@ fn say(line: String) {
 }
 
 /// Runs the scenarios that a seed stands for, until one fails.
-fn first_failure(seed: u64) -> Option<(Plan, Failure)> {
-    let failure = draw::draw(seed).into_iter().find_map(|plan| plan.check().map(|failure| (plan, failure)));
+fn first_failure(seed: u64) -> Option<(Plot, Failure)> {
+    let failure = draw::draw(seed).into_iter().find_map(|plot| plot.check().map(|failure| (plot, failure)));
     failure.or_else(|| seed.is_multiple_of(PASSES_EVERY).then(|| failure_of_passes(seed))?)
 }
 
-fn failure_of_passes(seed: u64) -> Option<(Plan, Failure)> {
-    let plan = passes::draw(seed);
-    plan.check().map(|failure| (plan, failure))
+fn failure_of_passes(seed: u64) -> Option<(Plot, Failure)> {
+    let plot = passes::draw(seed);
+    plot.check().map(|failure| (plot, failure))
 }
 
 /// A failure, with the command that replays it.

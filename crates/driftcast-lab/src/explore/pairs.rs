@@ -10,7 +10,7 @@ use driftcast_core::node::{JobKind, RETRY_US};
 use driftcast_core::{Version, patch};
 use fastrand::Rng;
 
-use super::plan::{Ending, Meeting, Plan};
+use super::plot::{Ending, Meeting, Plot};
 use crate::harness::TaskKind;
 use crate::record::{Event, EventKind};
 use crate::scenario::{Action, FaultSpec, LinkSpec, SECOND_US, Scenario, seconds};
@@ -29,53 +29,53 @@ const JOBS: [JobKind; 6] =
 /// About twice the syncs of one update, from its statement to its activation.
 const SYNCS: u64 = 30;
 
-/// The plan up to `at_s`, after which its honest devices are paired off at random.
-pub(super) fn paired(plan: &Plan, at_s: f64, mut honest: Vec<String>, rng: &mut Rng) -> Plan {
-    let mut plan = Plan { storm_s: at_s, ending: Ending::Pairs, ..plan.clone() };
-    plan.spec.duration_s = at_s + TOGETHER_S;
-    plan.spec.bundles.retain(|bundle| bundle.at_s < Some(at_s));
-    plan.spec.rotations.retain(|rotation| rotation.at_s < at_s);
-    plan.spec.faults.retain(|fault| fault.at_s < at_s);
-    plan.meetings.retain(|meeting| meeting.start_s < at_s);
-    plan.meetings.iter_mut().for_each(|meeting| meeting.end_s = meeting.end_s.min(at_s));
+/// The plot up to `at_s`, after which its honest devices are paired off at random.
+pub(super) fn paired(plot: &Plot, at_s: f64, mut honest: Vec<String>, rng: &mut Rng) -> Plot {
+    let mut plot = Plot { storm_s: at_s, ending: Ending::Pairs, ..plot.clone() };
+    plot.spec.duration_s = at_s + TOGETHER_S;
+    plot.spec.bundles.retain(|bundle| bundle.at_s < Some(at_s));
+    plot.spec.rotations.retain(|rotation| rotation.at_s < at_s);
+    plot.spec.faults.retain(|fault| fault.at_s < at_s);
+    plot.meetings.retain(|meeting| meeting.start_s < at_s);
+    plot.meetings.iter_mut().for_each(|meeting| meeting.end_s = meeting.end_s.min(at_s));
 
     let is_in_trouble = |name: &String, fault: &FaultSpec| fault.devices == *name && fault.at_s + fault.for_s > at_s;
-    honest.retain(|name| !plan.spec.faults.iter().any(|fault| is_in_trouble(name, fault)));
+    honest.retain(|name| !plot.spec.faults.iter().any(|fault| is_in_trouble(name, fault)));
     // An issuer that came back near the end could not publish all that is due.
-    for fault in plan.spec.faults.iter_mut().filter(|fault| fault.at_s + fault.for_s > at_s) {
+    for fault in plot.spec.faults.iter_mut().filter(|fault| fault.at_s + fault.for_s > at_s) {
         fault.for_s += TOGETHER_S;
     }
     // One that stays in trouble publishes nothing more, not even what was waiting behind another publication.
-    let troubles = plan.spec.faults.iter().filter(|fault| is_in_trouble(&"issuer".into(), fault));
+    let troubles = plot.spec.faults.iter().filter(|fault| is_in_trouble(&"issuer".into(), fault));
     let mut last_s = troubles.map(|fault| fault.at_s - QUEUED_S).fold(at_s, f64::min);
     // Nor what an earlier fault, or the backlog that it left, has held up until then.
-    let mut times: Vec<f64> = plan.spec.bundles.iter().filter_map(|bundle| bundle.at_s).collect();
+    let mut times: Vec<f64> = plot.spec.bundles.iter().filter_map(|bundle| bundle.at_s).collect();
     times.sort_by(f64::total_cmp);
     let caught_up_s = |fault: &FaultSpec| {
         let due = times.iter().filter(|due_s| **due_s >= fault.at_s - QUEUED_S);
         due.fold(fault.at_s + fault.for_s, |end_s, due_s| if *due_s < end_s { end_s + BACKLOG_EACH_S } else { end_s })
     };
     while let Some(fault) =
-        plan.spec.faults.iter().find(|fault| {
+        plot.spec.faults.iter().find(|fault| {
             fault.devices == "issuer" && last_s < at_s && (fault.at_s..caught_up_s(fault)).contains(&last_s)
         })
     {
         last_s = fault.at_s - QUEUED_S;
     }
-    plan.spec.bundles.retain(|bundle| bundle.at_s < Some(last_s));
+    plot.spec.bundles.retain(|bundle| bundle.at_s < Some(last_s));
     rng.shuffle(&mut honest);
-    let end_s = plan.spec.duration_s;
+    let end_s = plot.spec.duration_s;
     let meeting = |pair: &[String]| Meeting { start_s: at_s, end_s, link: LINK.into(), devices: pair.to_vec() };
-    plan.meetings.extend(honest.chunks_exact(2).map(meeting));
+    plot.meetings.extend(honest.chunks_exact(2).map(meeting));
     let link = LinkSpec { rate_bps: 3_000_000, mtu: 1400, frame_overhead: 60, latency_ms: 5.0, ..LinkSpec::default() };
-    plan.spec.links.insert(LINK.into(), link);
-    plan
+    plot.spec.links.insert(LINK.into(), link);
+    plot
 }
 
 /// Describes the first device that was too slow to get something from the other of its pair.
-pub(super) fn straggler(plan: &Plan, scenario: &Scenario, events: &[Event]) -> Result<Option<String>> {
+pub(super) fn straggler(plot: &Plot, scenario: &Scenario, events: &[Event]) -> Result<Option<String>> {
     let signed = Signed::in_record(scenario, events);
-    for Meeting { devices, start_s, .. } in plan.meetings.iter().filter(|meeting| meeting.link == LINK) {
+    for Meeting { devices, start_s, .. } in plot.meetings.iter().filter(|meeting| meeting.link == LINK) {
         let pair = [&devices[0], &devices[1]];
         let mut gifts = Vec::new();
         for [giver, taker] in [pair, [pair[1], pair[0]]] {
@@ -90,14 +90,14 @@ pub(super) fn straggler(plan: &Plan, scenario: &Scenario, events: &[Event]) -> R
             let ended_s = fault.at_s + fault.for_s;
             fault.action == Action::DiskFull && pair.contains(&&fault.devices) && ended_s + seconds(RETRY_US) > *start_s
         };
-        let mut allowed_us = SECOND_US + if plan.spec.faults.iter().any(is_paused) { RETRY_US } else { 0 };
+        let mut allowed_us = SECOND_US + if plot.spec.faults.iter().any(is_paused) { RETRY_US } else { 0 };
         // The classes share one link and two processors.
         for (_, _, class, version) in &gifts {
             allowed_us += signed.bundle(class, *version).map_or(Ok(0), |it| transfer_us(scenario, it, pair))?;
         }
         for (giver, taker, class, version) in gifts {
             let by_then = Past::of(events, taker, class, start_s + seconds(allowed_us));
-            let has_room = plan.must_converge.contains(taker) && scenario.takes(scenario.roster.id(taker)?, class);
+            let has_room = plot.must_converge.contains(taker) && scenario.takes(scenario.roster.id(taker)?, class);
             if has_room && by_then.active < Some(version) && signed.must_be_accepted(class, version, &by_then) {
                 let allowed_s = seconds(allowed_us);
                 return Ok(Some(format!(
@@ -210,14 +210,14 @@ mod tests {
         let meeting =
             Meeting { start_s: 0.0, end_s: 10.0, link: "v2v".into(), devices: vec!["issuer".into(), "t0".into()] };
         let files = [(rig.spec.bundles[0].file.clone(), files)].into();
-        let plan =
-            Plan { spec: rig.spec, meetings: vec![meeting], files, must_converge: honest.clone(), ..Plan::default() };
-        let plan = paired(&plan, 10.0, honest, &mut Rng::with_seed(1));
+        let plot =
+            Plot { spec: rig.spec, meetings: vec![meeting], files, must_converge: honest.clone(), ..Plot::default() };
+        let plot = paired(&plot, 10.0, honest, &mut Rng::with_seed(1));
 
-        let scenario = std::sync::Arc::new(plan.scenario().unwrap());
+        let scenario = std::sync::Arc::new(plot.scenario().unwrap());
         let mut events = crate::sim::run(scenario.clone(), &crate::sim::Options::default()).unwrap();
-        assert_eq!(straggler(&plan, &scenario, &events).unwrap(), None);
+        assert_eq!(straggler(&plot, &scenario, &events).unwrap(), None);
         events.iter_mut().filter(|event| event.t > 10.0).for_each(|event| event.t += 1.5);
-        assert!(straggler(&plan, &scenario, &events).unwrap().unwrap().starts_with("t1 met t0 at 10 s"));
+        assert!(straggler(&plot, &scenario, &events).unwrap().unwrap().starts_with("t1 met t0 at 10 s"));
     }
 }

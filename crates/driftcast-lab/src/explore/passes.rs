@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use fastrand::Rng;
 
-use super::plan::{Ending, Meeting, Plan};
+use super::plot::{Ending, Meeting, Plot};
 use crate::scenario::{BundleSpec, GroupSpec, LinkSpec, Spec};
 use crate::seeds::{Dice, round};
 
@@ -16,12 +16,12 @@ const ROUTINE_BYTES: usize = 100_000;
 /// Its reserve holds the revocations twice, with their statements and proofs.
 const BUDGET_BYTES: u64 = 400_000;
 
-pub(super) fn draw(seed: u64) -> Plan {
+pub(super) fn draw(seed: u64) -> Plot {
     let mut rng = Dice(Rng::with_seed(seed));
     let (name, contacts) = (format!("explore-{seed}"), "contacts.csv".into());
     let truck = GroupSpec { prefix: "t".into(), count: 1, buffer_mb: Some(256.0), ..GroupSpec::default() };
     let spec = Spec { name, seed, contacts, stamp_bits: Some(6), devices: vec![truck], ..Spec::default() };
-    let mut plan = Plan { spec, ending: Ending::Revoked, must_converge: vec!["t0".into()], ..Plan::default() };
+    let mut plot = Plot { spec, ending: Ending::Revoked, must_converge: vec!["t0".into()], ..Plot::default() };
     let link = LinkSpec {
         rate_bps: rng.log_uniform(4e3..=3e6) as u64,
         mtu: rng.pick([200, 256, 340, 1400]),
@@ -33,12 +33,12 @@ pub(super) fn draw(seed: u64) -> Plan {
     };
     let frame_s = (link.mtu + link.frame_overhead) as f64 * 8.0 / link.rate_bps as f64;
     let shortest_s = (6.0 * link.latency_ms / 1e3 + 10.0 * frame_s).max(1.0);
-    plan.spec.links.insert(LINK.into(), link);
+    plot.spec.links.insert(LINK.into(), link);
 
     let mut publish = |class: usize, bytes: &[u8], at_s, urgent| {
-        let file = format!("bundle-{}.bin", plan.spec.bundles.len());
-        plan.files.insert(file.clone(), Bytes::copy_from_slice(bytes));
-        plan.spec.bundles.push(BundleSpec { class: format!("zone{class}"), file, at_s, urgent });
+        let file = format!("bundle-{}.bin", plot.spec.bundles.len());
+        plot.files.insert(file.clone(), Bytes::copy_from_slice(bytes));
+        plot.spec.bundles.push(BundleSpec { class: format!("zone{class}"), file, at_s, urgent });
     };
     let noise = |rng: &mut Dice, len: usize| -> Vec<u8> { (0..len).map(|_| rng.u8(..)).collect() };
     let (classes, revoked) = (rng.pick([2, 8, 30, 64]), rng.usize(1..=4));
@@ -63,8 +63,8 @@ pub(super) fn draw(seed: u64) -> Plan {
     }
 
     let mut meet = |start_s: f64, end_s: f64| {
-        plan.meetings.push(Meeting { start_s, end_s, link: LINK.into(), devices: vec!["issuer".into(), "t0".into()] });
-        plan.spec.duration_s = end_s + 1.0;
+        plot.meetings.push(Meeting { start_s, end_s, link: LINK.into(), devices: vec!["issuer".into(), "t0".into()] });
+        plot.spec.duration_s = end_s + 1.0;
     };
     meet(0.0, REVOKED_S - 1.0);
     let (longest_s, mut start_s, mut left_s) = (shortest_s * rng.pick([1.0, 3.0, 100.0]), REVOKED_S + 30.0, CONTACT_S);
@@ -73,5 +73,5 @@ pub(super) fn draw(seed: u64) -> Plan {
         meet(start_s, round(start_s + for_s));
         (start_s, left_s) = (round(start_s + for_s + rng.uniform(1.0..=20.0)), left_s - for_s);
     }
-    plan
+    plot
 }

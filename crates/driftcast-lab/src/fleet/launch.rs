@@ -18,7 +18,7 @@ use super::install::{Contents, Installer, in_parallel};
 use super::linked_disk::LinkedDisk;
 use super::local::Roll;
 use super::log::{self, Life, Line, Log, Run};
-use super::network::{Network, Plan, Sockets};
+use super::network::{Network, Partners, Sockets};
 use super::placement::{HostId, Placement};
 use super::slot::{Honest, Occupant, Slot};
 use super::workers::Workers;
@@ -115,12 +115,13 @@ pub fn run(args: &Args, scenario: Arc<Scenario>, Seat { me, host_count, sockets,
     in_parallel(|| slots.par_iter_mut().filter_map(Slot::honest).try_for_each(start))?;
     let (sender, inbox) = mpsc::channel();
     let workers = Workers::new(slots.len(), sender.clone())?;
-    let plan = Plan { hosts: roll.hosts, me, neighbours: air.neighbours(), issuer_machines, mtu: args.mtu.into() };
+    let partners =
+        Partners { hosts: roll.hosts, me, neighbours: air.neighbours(), issuer_machines, mtu: args.mtu.into() };
     if now_us > 0 {
         // An issuer machine that is heard is left to publish, so it must not be heard before it can.
         thread::sleep(clock.until(now_us));
     }
-    let network = Network::start(sockets, plan, &run, clock, sender.clone(), tutor);
+    let network = Network::start(sockets, partners, &run, clock, sender.clone(), tutor);
     thread::sleep(clock.until(now_us));
     log.add(Line::Began { run, at_us: now_us, wiped: contents == Contents::Wiped });
 

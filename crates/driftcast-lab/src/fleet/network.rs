@@ -64,7 +64,7 @@ impl Sockets {
 }
 
 /// Whom a host talks to.
-pub struct Plan {
+pub struct Partners {
     pub hosts: Vec<SocketAddr>,
     pub me: HostId,
     /// The hosts that frames may come from or go to.
@@ -85,7 +85,7 @@ pub struct Network {
 
 struct Shared {
     udp: UdpSocket,
-    plan: Plan,
+    partners: Partners,
     header: Header,
     clock: Clock,
     news: Arc<News>,
@@ -99,19 +99,20 @@ impl Network {
     /// Starts the threads, which last as long as the process. Pulses open the paths before the run starts.
     pub fn start(
         sockets: Sockets,
-        plan: Plan,
+        partners: Partners,
         run: &Run,
         clock: Clock,
         inbox: Sender<Input>,
         tutor: Sender<Bytes>,
     ) -> Self {
         let digest = driftcast_core::sha256(format!("{run:?}").as_bytes());
-        let header = Header { run: [digest[0], digest[1], digest[2], digest[3]], host: plan.me };
-        let outbox = Outbox::new(datagram::encode(&header), plan.mtu - PACKET_OVERHEAD_BYTES);
-        let (news, peers) = (Arc::new(News::new(header.run)), Arc::new(Peers::new(plan.me, plan.hosts.len(), clock)));
+        let header = Header { run: [digest[0], digest[1], digest[2], digest[3]], host: partners.me };
+        let outbox = Outbox::new(datagram::encode(&header), partners.mtu - PACKET_OVERHEAD_BYTES);
+        let (news, peers) =
+            (Arc::new(News::new(header.run)), Arc::new(Peers::new(partners.me, partners.hosts.len(), clock)));
         let [backlog, received, overflowed] = Default::default();
         let shared =
-            Arc::new(Shared { udp: sockets.udp, plan, header, clock, news, peers, backlog, received, overflowed });
+            Arc::new(Shared { udp: sockets.udp, partners, header, clock, news, peers, backlog, received, overflowed });
 
         // With no room in the channel, a pulse starts a fetch only while none is running.
         let (ahead, fetches) = mpsc::sync_channel::<(HostId, u64)>(0);
@@ -124,7 +125,7 @@ impl Network {
             for (host, wanted_us) in fetches {
                 let learn = |parcel| drop(learned.send(parcel));
                 // After a failure, the next pulse from a host that is ahead starts another fetch.
-                fetcher.news.fetch(fetcher.plan.hosts[usize::from(host)], wanted_us, learn).ok();
+                fetcher.news.fetch(fetcher.partners.hosts[usize::from(host)], wanted_us, learn).ok();
             }
         });
         Self { shared, tutor, outbox, flush_us: 0, frames_sent: 0 }
@@ -177,20 +178,20 @@ impl Network {
 impl Shared {
     fn send(&self, to: HostId, datagram: &[u8]) {
         // A host that cannot be reached is part of the run. What it missed shows in the counts.
-        self.udp.send_to(datagram, self.plan.hosts[usize::from(to)]).ok();
+        self.udp.send_to(datagram, self.partners.hosts[usize::from(to)]).ok();
     }
 
     /// Pulses the neighbours, and the hosts at each power of two's distance, so that news reaches all in a few hops.
     fn pulse(&self) {
         super::workers::go_first();
-        let Plan { hosts, me, neighbours, issuer_machines, .. } = &self.plan;
+        let Partners { hosts, me, neighbours, issuer_machines, .. } = &self.partners;
         let (count, me) = (hosts.len(), usize::from(*me));
         let steps = (0..=count.ilog2()).flat_map(|power| [1 << power, count - (1 << power)]);
         let others: BTreeSet<_> = steps.map(|step| ((me + step) % count) as HostId).chain(neighbours.clone()).collect();
-        let fellows = issuer_machines.clone().filter(|_| issuer_machines.contains(&self.plan.me));
+        let fellows = issuer_machines.clone().filter(|_| issuer_machines.contains(&self.partners.me));
         for burst in (0..BURSTS).cycle() {
             let due = others.iter().copied().skip(burst).step_by(BURSTS).chain(fellows.clone());
-            for host in due.filter(|&host| host != self.plan.me) {
+            for host in due.filter(|&host| host != self.partners.me) {
                 let body = Body::Pulse { news_us: self.news.latest_us(), least_gap_us: self.peers.least_gap_us(host) };
                 self.send(host, &datagram::encode(&(self.header, Entry { at_us: self.clock.now_us(), body })));
             }
@@ -210,7 +211,7 @@ impl Shared {
             else {
                 continue;
             };
-            if run != self.header.run || usize::from(host) >= self.plan.hosts.len() {
+            if run != self.header.run || usize::from(host) >= self.partners.hosts.len() {
                 continue;
             }
             for Entry { at_us, body } in entries {

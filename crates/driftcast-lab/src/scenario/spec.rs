@@ -143,6 +143,8 @@ pub struct HostileSpec {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub intrudes: bool,
     /// Whether a flooder spends all its frames on plain statements and symbols, even where it hears the shards of capsules.
+    // That at least doubles the junk that plain frames must bear. It is off because most listeners get a revocation from shards.
+    // Turn it on to test those that do not. See `journal/the-whole-day.md`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub ignores_shards: bool,
     /// What `scripted` does.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rayon::prelude::*;
 
 use super::hearing::Sources;
-use super::ledger::{Claim, Class, Ledger};
+use super::ledger::{Class, Ledger, Reported};
 use super::world::World;
 use super::{EARLY_SLACK, Findings, LATE_SLACK, NEVER, Promise, SECOND, Time, seconds};
 use crate::record::Digest;
@@ -77,19 +77,19 @@ impl<'a> Audit<'a> {
         unreported.retain(|class| world.scenario.takes(device, class));
         for &(time, ref claim) in &ledger.claims[device.index()] {
             match *claim {
-                Claim::Started(ref found) => {
+                Reported::Started(ref found) => {
                     starts += 1;
                     self.start(time, found);
                 }
-                Claim::Active { class, version, sha256, .. } => {
+                Reported::Active { class, version, sha256, .. } => {
                     if let Some(sighting) = self.activation(time, class, version, sha256) {
                         self.conduct.activations.push(sighting);
                         // It may have gained the urgent version that it lacked.
                         self.refuse(time, class);
                     }
                 }
-                Claim::Learned { class, version } => self.learn(time, class, version),
-                Claim::Status { class, version, age } => {
+                Reported::Learned { class, version } => self.learn(time, class, version),
+                Reported::Status { class, version, age } => {
                     if time >= world.duration - LATE_SLACK {
                         unreported.remove(ledger.classes[class].as_str());
                     }
@@ -243,8 +243,8 @@ impl<'a> Audit<'a> {
             self.ledger.claims[self.device.index()].iter().take_while(|(time, _)| *time <= now + EARLY_SLACK)
         {
             let (version, settled) = match *claim {
-                Claim::Started(ref found) => (version_of(wanted, found), *time <= now),
-                Claim::Active { class, version, at_start: false, .. } if class == wanted => {
+                Reported::Started(ref found) => (version_of(wanted, found), *time <= now),
+                Reported::Active { class, version, at_start: false, .. } if class == wanted => {
                     (Some(version), *time < now - EARLY_SLACK)
                 }
                 _ => continue,

@@ -13,7 +13,7 @@ use crate::scenario::{DeviceId, micros};
 /// An index into [`Ledger::classes`].
 pub(super) type Class = usize;
 
-pub(super) enum Claim {
+pub(super) enum Reported {
     Started(Vec<(Class, u64)>),
     /// `at_start` marks what a start found, which comes before any activation at the same time.
     Active {
@@ -33,7 +33,7 @@ pub(super) enum Claim {
     },
 }
 
-impl Claim {
+impl Reported {
     fn order(&self) -> (u8, u64) {
         match *self {
             Self::Started(_) => (0, 0),
@@ -51,7 +51,7 @@ pub(super) struct Ledger {
     /// By class and version: the urgent version that a release includes, as the issuer's own node read it.
     pub urgent: HashMap<(Class, u64), u64>,
     /// By device, in order.
-    pub claims: Vec<Vec<(Time, Claim)>>,
+    pub claims: Vec<Vec<(Time, Reported)>>,
     pub totals: BTreeMap<DeviceId, Totals>,
     /// The time and version of each bundle.
     pub published: BTreeMap<usize, (Time, u64)>,
@@ -174,11 +174,11 @@ impl Ledger {
             }
             _ if !world.is_scored(device) => {}
             EventKind::Activated { class, version, sha256 } => {
-                let claim = Claim::Active { class: self.class(&class), version, sha256, at_start: false };
+                let claim = Reported::Active { class: self.class(&class), version, sha256, at_start: false };
                 self.claims[device.index()].push((time, claim));
             }
             EventKind::Learned { class, version, .. } => {
-                let claim = Claim::Learned { class: self.class(&class), version };
+                let claim = Reported::Learned { class: self.class(&class), version };
                 self.claims[device.index()].push((time, claim));
             }
             EventKind::Started { active } => {
@@ -187,13 +187,13 @@ impl Ledger {
                     let (class, version) = (self.class(&class), held.version);
                     found.push((class, version));
                     self.claims[device.index()]
-                        .push((time, Claim::Active { class, version, sha256: held.sha256, at_start: true }));
+                        .push((time, Reported::Active { class, version, sha256: held.sha256, at_start: true }));
                 }
-                self.claims[device.index()].push((time, Claim::Started(found)));
+                self.claims[device.index()].push((time, Reported::Started(found)));
             }
             EventKind::Status { class, version, age_s } => {
                 let claim =
-                    Claim::Status { class: self.class(&class), version, age: age_s.map(signed_micros).transpose()? };
+                    Reported::Status { class: self.class(&class), version, age: age_s.map(signed_micros).transpose()? };
                 self.claims[device.index()].push((time, claim));
             }
             _ => {}

@@ -194,7 +194,7 @@ impl Claim {
         if state.echo.is_none() {
             *self = Self::default();
         }
-        let urgent_serial = digests.serial_of_urgent(state.standing.urgent_digest);
+        let urgent_serial = digests.serial_of_urgent(state.synopsis.urgent_digest);
         self.urgent_serial = self.urgent_serial.max(urgent_serial.unwrap_or(0));
         self.hear_advert(digests, &advert);
     }

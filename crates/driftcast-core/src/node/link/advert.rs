@@ -3,7 +3,7 @@
 use super::View;
 use crate::node::catalog::{Catalog, Class};
 use crate::statement::{Head, Kind, Release, ReleaseLead, Statement};
-use crate::wire::{Advert, ClassFilter, Inventory, Lacking, Search, Standing};
+use crate::wire::{Advert, ClassFilter, Inventory, Lacking, Search, Synopsis};
 use crate::{ClassId, Version, encoding, hash};
 
 /// The most that a class takes in an inventory.
@@ -39,16 +39,16 @@ pub fn digest_with_epoch(digest: [u8; 4], epoch: u32) -> u32 {
 }
 
 /// What the device knows of roots and urgent versions.
-pub fn standing(catalog: &Catalog) -> Standing {
-    Standing { search: Search::default(), ..standing_in(catalog, ClassFilter::ALL) }
+pub fn synopsis(catalog: &Catalog) -> Synopsis {
+    Synopsis { search: Search::default(), ..synopsis_in(catalog, ClassFilter::ALL) }
 }
 
 /// The same for only some classes, and with the sum of those versions.
-pub fn standing_in(catalog: &Catalog, classes: ClassFilter) -> Standing {
+pub fn synopsis_in(catalog: &Catalog, classes: ClassFilter) -> Synopsis {
     let covered = catalog.classes.iter().filter(|(id, _)| classes.has(**id));
     let versions = covered.filter_map(|(id, class)| Some((*id, class.newest.as_ref()?.urgent)));
     let (epoch, urgent): (_, Vec<_>) = (catalog.trust.epoch(), versions.filter(|it| it.1 != Version::NONE).collect());
-    Standing {
+    Synopsis {
         holds_back: false,
         awaits_heartbeat: catalog.awaits_vouching(),
         urgent_digest: hash::cut(&[&encoding::encode(&(epoch, &urgent))]),

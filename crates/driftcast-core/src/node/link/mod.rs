@@ -34,7 +34,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 
-pub use self::advert::{digest_with_epoch, is_pressing, standing};
+pub use self::advert::{digest_with_epoch, is_pressing, synopsis};
 use self::beam::Carousel;
 pub use self::beam::{FountainShape, LONGEST_GAP_US, OnAir};
 use self::budget::shortcuts::Shortcuts;

@@ -6,7 +6,7 @@ use super::view::needy;
 use super::{LinkConfig, Traffic, View, advert};
 use crate::node::coverage::Digests;
 use crate::statement::Statement;
-use crate::wire::{Advert, Part, PeerState, Priority, Request, Standing};
+use crate::wire::{Advert, Part, PeerState, Priority, Request, Synopsis};
 use crate::{Bytes, Version};
 
 /// No report or frame of statements has more parts.
@@ -16,7 +16,7 @@ const MAX_PARTS: usize = 24;
 #[derive(Clone, Default)]
 pub struct Template {
     advert: Advert,
-    standing: Standing,
+    synopsis: Synopsis,
     /// The pieces of the statements that a peer with two gateways passes from one to the other.
     pieces: BTreeSet<Bytes>,
     /// The issuer's newest heartbeat, if there is one, and then each delegate's.
@@ -64,7 +64,7 @@ impl Template {
         let statements = releases.chain(catalog.trust.roots().last()).chain(catalog.heartbeats());
         Self {
             advert: advert::compose(catalog, [0; 2], 0),
-            standing: advert::standing(catalog),
+            synopsis: advert::synopsis(catalog),
             pieces: statements.flat_map(Statement::pieces).cloned().collect(),
             heartbeats: catalog.heartbeats().cloned().collect(),
             is_curious: is_curious || needy(view).next().is_some() || catalog.twin_root.is_some(),
@@ -107,11 +107,11 @@ impl Template {
     }
 
     fn disagrees_with(&self, state: &PeerState) -> bool {
-        state.standing.urgent_digest != self.standing.urgent_digest
+        state.synopsis.urgent_digest != self.synopsis.urgent_digest
     }
 
     fn compare(&self, state: PeerState, advert: &Advert, requests: Vec<Request>) -> PeerReport {
-        let (theirs, digest) = (state.standing, advert::digest_with_epoch(advert.digest, advert.epoch));
+        let (theirs, digest) = (state.synopsis, advert::digest_with_epoch(advert.digest, advert.epoch));
         let disagrees = self.disagrees_with(&state);
         let lacks_urgent = disagrees
             || !advert.lacking.is_empty()
@@ -143,7 +143,7 @@ impl Template {
 
     fn write_report(&self, config: &LinkConfig, echo: Option<u64>, out: &mut Vec<u8>) {
         let (rate_bps, mtu) = (config.rate_bps, config.mtu as u32);
-        PeerState { stamp: 0, echo, wants_reply: echo.is_none(), rate_bps, mtu, standing: self.standing }.write(out);
+        PeerState { stamp: 0, echo, wants_reply: echo.is_none(), rate_bps, mtu, synopsis: self.synopsis }.write(out);
         self.advert.write(out);
     }
 }

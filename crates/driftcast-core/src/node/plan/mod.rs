@@ -192,8 +192,8 @@ impl Inputs<'_> {
             }
         }
         for (id, class) in &self.catalog.classes {
-            let standing_in = class.stand_in(&self.catalog.trust, self.holdings).into_iter();
-            let held = standing_in.chain(class.fallback().filter(|_| !class.takes));
+            let synopsis_in = class.stand_in(&self.catalog.trust, self.holdings).into_iter();
+            let held = synopsis_in.chain(class.fallback().filter(|_| !class.takes));
             held.flat_map(|release| release.payloads()).for_each(|spec| room.admit_former(*id, class, spec));
             room.admit_relayed(*id, class, class.fallback(), u64::MAX);
         }

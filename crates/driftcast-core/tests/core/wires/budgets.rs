@@ -2,7 +2,7 @@
 
 use driftcast_core::node::{Allowance, Traffic};
 use driftcast_core::parcel::Parcel;
-use driftcast_core::wire::{Advert, Part, PeerState, Standing, parts};
+use driftcast_core::wire::{Advert, Part, PeerState, Synopsis, parts};
 
 use super::line::*;
 use super::{MINUTE, publish, revoke_and_grow, stock};
@@ -195,31 +195,31 @@ fn a_dead_peer_costs_the_reserve_few_repeats_and_one_that_comes_back_waits_for_n
 fn no_stream_of_reports_draws_much_from_a_spent_budget() {
     let mut signer = Signer::new(256, 0);
     let published = signer.whole("list", &noise(1, 5_000), true);
-    let standings: [fn(u64) -> Standing; 2] = [
-        |_| Standing::default(),
+    let synopses: [fn(u64) -> Synopsis; 2] = [
+        |_| Synopsis::default(),
         |now_us| {
             let (urgent_digest, newest_urgent) = ((now_us as u32).to_le_bytes(), driftcast_core::Version(u64::MAX));
-            Standing {
+            Synopsis {
                 holds_back: now_us % 20_000 == 0,
                 urgent_digest,
                 newest_urgent,
                 awaits_heartbeat: true,
-                ..Standing::default()
+                ..Synopsis::default()
             }
         },
     ];
-    for (standing, is_echoed) in standings.into_iter().flat_map(|standing| [(standing, false), (standing, true)]) {
+    for (synopsis, is_echoed) in synopses.into_iter().flat_map(|synopsis| [(synopsis, false), (synopsis, true)]) {
         let (mut gateway, mut frames) = (Device::new(&signer, 1, wire(3_000_000, 1400)).holding(&published), [0; 2]);
         gateway.node.allow(gateway.link, Allowance { upkeep_bytes: Some(20_000), ..RESERVE_ONLY });
         for now_us in (0..10 * MINUTE).step_by(10_000) {
-            let (mut frame, echo, standing) = (Vec::new(), is_echoed.then_some(now_us), standing(now_us));
-            PeerState { stamp: 1, echo, wants_reply: true, rate_bps: 3_000_000, mtu: 1400, standing }.write(&mut frame);
+            let (mut frame, echo, synopsis) = (Vec::new(), is_echoed.then_some(now_us), synopsis(now_us));
+            PeerState { stamp: 1, echo, wants_reply: true, rate_bps: 3_000_000, mtu: 1400, synopsis }.write(&mut frame);
             Advert { epoch: 1, inventory: Some(Default::default()), ..Advert::default() }.write(&mut frame);
             gateway.hear(&frame);
             gateway.pass(10_000);
             frames[usize::from(now_us >= 5 * MINUTE)] += std::iter::from_fn(|| gateway.speak()).count();
         }
-        assert!(frames[0] < 100 && frames[1] < 15, "{frames:?} frames for {:?}, echo {is_echoed}", standing(0));
+        assert!(frames[0] < 100 && frames[1] < 15, "{frames:?} frames for {:?}, echo {is_echoed}", synopsis(0));
     }
 }
 
@@ -228,8 +228,8 @@ fn a_false_word_of_holding_back_does_not_last() {
     let (mut line, mut signer) = line_of(1, 1400, 1);
     line.meet();
     line.run(SECOND);
-    let (mut frame, standing) = (Vec::new(), Standing { holds_back: true, ..Standing::default() });
-    PeerState { rate_bps: 1_000_000, mtu: 1400, standing, ..PeerState::default() }.write(&mut frame);
+    let (mut frame, synopsis) = (Vec::new(), Synopsis { holds_back: true, ..Synopsis::default() });
+    PeerState { rate_bps: 1_000_000, mtu: 1400, synopsis, ..PeerState::default() }.write(&mut frame);
     line.ends.iter_mut().for_each(|device| device.hear(&frame));
     let all = [publish(&mut line, &mut signer, 0, 1_000, false)];
     assert!(line.deliver(&all, 9 * MINUTE));
@@ -479,9 +479,9 @@ fn a_peer_that_agrees_and_disagrees_by_turns_draws_little_from_a_spent_budget() 
     let (greeting, mut frames) = (said.find(is_report).unwrap(), 0);
     let [Part::PeerState(own), Part::Advert(advert)] = &Vec::from_iter(parts(&greeting))[..] else { panic!() };
     for now_us in (0..10 * MINUTE).step_by(100_000) {
-        let standing = if now_us % 200_000 == 0 { own.standing } else { Standing::default() };
+        let synopsis = if now_us % 200_000 == 0 { own.synopsis } else { Synopsis::default() };
         let mut frame = Vec::new();
-        PeerState { echo: Some(gateway.now.uptime.0), standing, ..*own }.write(&mut frame);
+        PeerState { echo: Some(gateway.now.uptime.0), synopsis, ..*own }.write(&mut frame);
         advert.write(&mut frame);
         gateway.hear(&frame);
         gateway.pass(100_000);

@@ -12,7 +12,7 @@ use driftcast::link::control::Control;
 use driftcast_core::Version;
 use driftcast_core::payload::{Branch, Geometry, PayloadSpec, ProofError, Tree};
 use driftcast_core::statement::{Head, Kind};
-use driftcast_core::wire::{self, Advert, Part, PeerState, Priority, Request, Standing};
+use driftcast_core::wire::{self, Advert, Part, PeerState, Priority, Request, Synopsis};
 use quinn_udp::{RecvMeta, UdpSocketState};
 use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
 
@@ -58,7 +58,7 @@ struct Fetcher {
     theirs: Option<(PeerState, Instant)>,
     /// It repeats what the gateway says that it knows, but claims the revocation only once that has come.
     advert: Advert,
-    standing: Standing,
+    synopsis: Synopsis,
     geometry: Geometry,
     tree: Tree,
     is_seen: Vec<bool>,
@@ -107,7 +107,7 @@ impl Fetcher {
             opened_at: now,
             theirs: None,
             advert: Advert::default(),
-            standing: Standing::default(),
+            synopsis: Synopsis::default(),
             geometry,
             tree: Tree::new(&errand.spec),
             is_seen: vec![false; geometry.leaves() as usize],
@@ -151,7 +151,7 @@ impl Fetcher {
                 Part::PeerState(state) => self.theirs = Some((state, now)),
                 Part::Advert(advert) if self.advert == Advert::default() || self.outcome.revoked_at.is_some() => {
                     self.advert = Advert { inventory: None, ..advert };
-                    self.standing = self.theirs.map(|(theirs, _)| theirs.standing).unwrap_or_default();
+                    self.synopsis = self.theirs.map(|(theirs, _)| theirs.synopsis).unwrap_or_default();
                 }
                 Part::Advert(advert) => self.advert.heartbeat = advert.heartbeat,
                 Part::Head(head) if Head::parse(head).is_ok_and(is_news) => {
@@ -206,7 +206,7 @@ impl Fetcher {
             wants_reply: self.bytes_since_report == 0,
             rate_bps: 10_000_000_000,
             mtu: 1_400,
-            standing: self.standing,
+            synopsis: self.synopsis,
         };
         state.write(&mut frame);
         self.advert.write(&mut frame);

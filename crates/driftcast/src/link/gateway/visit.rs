@@ -234,7 +234,7 @@ impl Visit<'_> {
         let (habits, is_greeting) = (&mut self.row.habits, state.echo.is_none());
         let mtu = u16::try_from(state.mtu).unwrap_or(u16::MAX).max(MIN_MTU as u16);
         habits.mtu = if is_greeting { mtu } else { mtu.min(habits.mtu) };
-        habits.holds_back = state.standing.holds_back;
+        habits.holds_back = state.synopsis.holds_back;
         // An earlier release may have taken the port over.
         habits.acknowledges &= !is_greeting || follows_keepalive;
         if !habits.acknowledges && bulletin.is_current(digest) {
@@ -254,7 +254,7 @@ impl Visit<'_> {
         }
         let is_answered = match report.requests[..] {
             [] => !bulletin.is_current(digest) && self.repair(digest),
-            _ => !state.standing.holds_back && self.serve(report).is_some(),
+            _ => !state.synopsis.holds_back && self.serve(report).is_some(),
         };
         if is_answered { None } else { self.ask_for_link(report.traffic) }
     }

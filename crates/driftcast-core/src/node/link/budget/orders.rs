@@ -16,7 +16,7 @@ pub struct Orders(BTreeMap<PayloadId, Order>);
 #[derive(Default)]
 struct Order {
     /// By the last report.
-    standing_bytes: u64,
+    synopsis_bytes: u64,
     /// By any report, and until when that may come. The next report takes a request back, but not what has been sent.
     coming_bytes: u64,
     coming_until: Uptime,
@@ -43,7 +43,7 @@ impl Order {
     }
 
     fn stand_at(&mut self, bytes: u64, now: Uptime, timing: &Timing) {
-        self.standing_bytes = bytes;
+        self.synopsis_bytes = bytes;
         if bytes >= self.coming_bytes(now) {
             (self.coming_bytes, self.coming_until) = (bytes, now + timing.answer_us());
         }
@@ -54,7 +54,7 @@ impl Orders {
     pub fn note_arrival(&mut self, id: PayloadId, bytes: u64, now: Uptime, timing: &Timing) {
         if let Some(order) = self.0.get_mut(&id) {
             order.coming_bytes = order.coming_bytes.saturating_sub(bytes);
-            order.stand_at(order.standing_bytes.saturating_sub(bytes), now, timing);
+            order.stand_at(order.synopsis_bytes.saturating_sub(bytes), now, timing);
         }
     }
 
@@ -68,7 +68,7 @@ impl Orders {
     ) -> BTreeMap<PayloadId, u64> {
         let frame_bytes = (timing.config.mtu + timing.config.frame_overhead) as u64;
         self.0.retain(|_, order| order.coming_bytes(now) > 0);
-        self.0.values_mut().for_each(|order| order.standing_bytes = 0);
+        self.0.values_mut().for_each(|order| order.synopsis_bytes = 0);
         let (mut placed, mut allotted_bytes) = (BTreeMap::new(), 0);
         // The urgent ones so far, each with what had been allotted up to and including it.
         let mut ahead: Vec<(Need, u64)> = Vec::new();

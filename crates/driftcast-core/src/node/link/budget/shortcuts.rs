@@ -47,7 +47,7 @@ impl Shortcuts {
     /// Takes any part, and owes the shortcut that a request goes past. Returns whether that is all of its answer.
     pub fn hear(&mut self, cx: &mut Context<'_>, part: &Part<'_>, owed: &mut Statements, timers: &mut Timers) -> bool {
         match part {
-            Part::PeerState(state) => self.is_peer_holding_back = state.standing.holds_back,
+            Part::PeerState(state) => self.is_peer_holding_back = state.synopsis.holds_back,
             Part::Advert(advert) => self.lacking.clone_from(&advert.lacking),
             Part::Request(request) => {
                 if let Some(donor) = self.donor_for(cx, request, &timers.timing) {

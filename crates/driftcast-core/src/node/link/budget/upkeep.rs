@@ -84,7 +84,7 @@ impl Upkeep {
     pub fn know(&mut self, now: Uptime, view: View<'_>, is_from_neighbour: bool) {
         self.pursuing.needed_bytes =
             needy(view).next().filter(|(wanted, _)| wanted.urgent).map_or(0, |(_, it)| it.needed_bytes());
-        let digest = advert::standing(view.catalog).urgent_digest;
+        let digest = advert::synopsis(view.catalog).urgent_digest;
         if std::mem::replace(&mut self.beaconed, digest) != digest {
             self.beacons.reset();
             self.pursuing.has_news = !is_from_neighbour;

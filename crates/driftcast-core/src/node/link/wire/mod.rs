@@ -8,7 +8,7 @@ mod pages;
 mod portion;
 mod pushed;
 mod reports;
-mod standing;
+mod synopsis;
 
 use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
@@ -36,7 +36,7 @@ use crate::node::agenda::News;
 use crate::node::holding::Holding;
 use crate::payload::PayloadId;
 use crate::statement::{Kind, Statement};
-use crate::wire::{Advert, ClassFilter, PeerState, Priority, Request, Standing};
+use crate::wire::{Advert, ClassFilter, PeerState, Priority, Request, Synopsis};
 use crate::{ClassId, Uptime, Version};
 
 /// After this many unanswered reports the inventory is left out, since a peer that cannot answer may still pay for them.
@@ -65,8 +65,8 @@ pub struct Peer {
     echoed_to: Uptime,
     /// Whether all that has changed since then came by a push, which the driver has acknowledged.
     is_excused: bool,
-    /// This end's standing, and the classes that it covers.
-    own: Standing,
+    /// This end's synopsis, and the classes that it covers.
+    own: Synopsis,
     read_for: ClassFilter,
     /// The newest urgent version when the ends last agreed, or else the first that the peer showed.
     agreed_urgent: Option<Version>,
@@ -142,7 +142,7 @@ impl Peer {
             echoed_to: now,
             is_excused: false,
             relays_all: false,
-            own: Standing::default(),
+            own: Synopsis::default(),
             read_for: ClassFilter::ALL,
             agreed_urgent: None,
             has_given_urgent: false,
@@ -248,7 +248,7 @@ impl Peer {
         let had_agreed = !self.disagrees();
         self.theirs = Some((theirs, now));
         self.review_classes(cx);
-        self.agreed_urgent = self.agreed_urgent.filter(|_| self.disagrees()).or(Some(theirs.standing.newest_urgent));
+        self.agreed_urgent = self.agreed_urgent.filter(|_| self.disagrees()).or(Some(theirs.synopsis.newest_urgent));
         self.measure(self.config, self.path);
         let timing = self.timers.timing;
         // The echo does not allow for a queue that has grown since its stamp, nor for a full frame's airtime.
@@ -319,7 +319,7 @@ impl Peer {
 
     /// Owes the statements that an advert shows to be lacking, and forgets those that it shows not to be.
     fn answer(&mut self, cx: &mut Context<'_>, heard: &Advert) {
-        let (now, catalog, theirs, is_held) = (cx.now, cx.view.catalog, self.standing(), self.is_held());
+        let (now, catalog, theirs, is_held) = (cx.now, cx.view.catalog, self.synopsis(), self.is_held());
         let mut lacked = Vec::new();
         if let Some(theirs) = theirs.filter(|_| heard.epoch == catalog.trust.epoch() && !self.is_consistent) {
             lacked.extend(advert::urgent_above(catalog, theirs.newest_urgent));
@@ -423,7 +423,7 @@ impl Peer {
         self.portions.retain(|id, _| cx.view.partial(*id).is_some());
         self.outbox.streams.on_change(cx, &self.timers.timing);
         let is_from_peer = news.link == Some(self.outbox.streams.link());
-        let has_urgent_news = self.read_standing(cx);
+        let has_urgent_news = self.read_synopsis(cx);
         self.review_classes(cx);
         self.has_given_urgent |= has_urgent_news && is_from_peer;
         // A silent peer that pays for what it hears is probed no faster for any amount of news.
@@ -465,7 +465,7 @@ impl Peer {
         let is_left_to_driver = self.quiet.heartbeats && head.kind == Kind::Heartbeat;
         let is_admitted =
             (!self.is_held() && !is_left_to_driver) || (is_pressing && !is_routine && self.is_covered(&head));
-        if (is_admitted || is_awaited(self.standing(), statement)) && (is_objection || !self.is_silent()) {
+        if (is_admitted || is_awaited(self.synopsis(), statement)) && (is_objection || !self.is_silent()) {
             let times = if is_pressing { u8::MAX } else { 1 };
             self.outbox.statements.push(cx.now, statement, times, &mut self.timers, cx.effects.counters);
             if is_objection {
@@ -546,7 +546,7 @@ impl Peer {
 }
 
 /// Whether it is a heartbeat, and the peer can activate nothing without one.
-fn is_awaited(theirs: Option<Standing>, statement: &Statement) -> bool {
+fn is_awaited(theirs: Option<Synopsis>, statement: &Statement) -> bool {
     theirs.is_some_and(|theirs| theirs.awaits_heartbeat) && statement.head().kind == Kind::Heartbeat
 }
 

@@ -161,7 +161,7 @@ impl Peer {
         let (wants_reply, has_page) = (is_try && self.wants_reply(now), self.plan_page(cx, reason));
         let echo = self.theirs.map(|(theirs, at)| theirs.stamp.saturating_add(now.since(at)));
         let (stamp, rate_bps, mtu) = (now.since(self.opened_at), self.config.rate_bps, self.config.mtu as u32);
-        PeerState { stamp, echo, wants_reply, rate_bps, mtu, standing: self.standing_to_say() }.write(out);
+        PeerState { stamp, echo, wants_reply, rate_bps, mtu, synopsis: self.synopsis_to_say() }.write(out);
         // A peer that holds back answers a request for a revocation, or an advert that lacks one, but maybe nothing else.
         let lacks_urgent = self.may_lack() || self.need == Some(Priority::Urgent);
         let is_bare = self.is_silent()

@@ -6,7 +6,7 @@ use super::Peer;
 use crate::node::catalog::Catalog;
 use crate::node::link::{Context, advert};
 use crate::statement::{Head, Statement};
-use crate::wire::{Advert, ClassFilter, Search, Standing};
+use crate::wire::{Advert, ClassFilter, Search, Synopsis};
 
 /// About what a release's statement costs, with its part of a report.
 const STATEMENT_BYTES: u64 = 400;
@@ -14,12 +14,12 @@ const STATEMENT_BYTES: u64 = 400;
 const MAX_GUESSES: usize = 4;
 
 impl Peer {
-    pub(super) fn standing(&self) -> Option<Standing> {
-        self.theirs.map(|(theirs, _)| theirs.standing)
+    pub(super) fn synopsis(&self) -> Option<Synopsis> {
+        self.theirs.map(|(theirs, _)| theirs.synopsis)
     }
 
     pub(super) fn is_peer_holding_back(&self) -> bool {
-        self.standing().is_some_and(|theirs| theirs.holds_back)
+        self.synopsis().is_some_and(|theirs| theirs.holds_back)
     }
 
     /// Whether either end's budget admits only what is urgent. Both ends pay for each frame.
@@ -29,17 +29,17 @@ impl Peer {
 
     /// Whether the ends know of different roots or urgent versions.
     pub(super) fn disagrees(&self) -> bool {
-        self.standing().is_some_and(|theirs| theirs.urgent_digest != self.own.urgent_digest)
+        self.synopsis().is_some_and(|theirs| theirs.urgent_digest != self.own.urgent_digest)
     }
 
     /// Whether they disagree although both know the newest of those versions, so that only an inventory can show why.
     pub(super) fn differs_below_newest(&self) -> bool {
-        self.disagrees() && self.standing().is_some_and(|theirs| theirs.newest_urgent == self.own.newest_urgent)
+        self.disagrees() && self.synopsis().is_some_and(|theirs| theirs.newest_urgent == self.own.newest_urgent)
     }
 
     /// An end that is ahead first brings the other level.
     pub(super) fn may_lack(&self) -> bool {
-        let Some(theirs) = self.standing().filter(|_| self.disagrees()) else { return false };
+        let Some(theirs) = self.synopsis().filter(|_| self.disagrees()) else { return false };
         let by_sum = theirs.search.urgent_sum.map_or(Ordering::Equal, |sum| Some(sum).cmp(&self.own.search.urgent_sum));
         theirs.newest_urgent.cmp(&self.own.newest_urgent).then(by_sum).is_ge()
     }
@@ -55,30 +55,30 @@ impl Peer {
         if lost.len() <= MAX_GUESSES { lost } else { Vec::new() }
     }
 
-    /// The standing for a report, which has the sum only where that is of use.
-    pub(super) fn standing_to_say(&self) -> Standing {
+    /// The synopsis for a report, which has the sum only where that is of use.
+    pub(super) fn synopsis_to_say(&self) -> Synopsis {
         let urgent_sum = self.own.search.urgent_sum.filter(|_| self.is_held() && self.differs_below_newest());
-        Standing { search: Search { urgent_sum, ..self.own.search }, ..self.own }
+        Synopsis { search: Search { urgent_sum, ..self.own.search }, ..self.own }
     }
 
-    /// The classes that both standings cover.
+    /// The classes that both synopses cover.
     fn covered(&self) -> ClassFilter {
-        let both = self.own.search.classes.zip(self.standing().and_then(|theirs| theirs.search.classes));
+        let both = self.own.search.classes.zip(self.synopsis().and_then(|theirs| theirs.search.classes));
         let either = both.map(|(own, theirs)| ClassFilter(own.0 | theirs.0));
         either.filter(|either| *either != ClassFilter::NONE).unwrap_or(ClassFilter::ALL)
     }
 
-    /// False for a release of a class that the standings leave out.
+    /// False for a release of a class that the synopses leave out.
     pub(super) fn is_covered(&self, head: &Head<'_>) -> bool {
         advert::lead_of(head).is_none_or(|(class, _)| self.covered().has(class))
     }
 
-    /// Reads the own standing from the catalog. Returns whether its digest has changed.
-    pub(super) fn read_standing(&mut self, cx: &Context<'_>) -> bool {
+    /// Reads the own synopsis from the catalog. Returns whether its digest has changed.
+    pub(super) fn read_synopsis(&mut self, cx: &Context<'_>) -> bool {
         self.read_for = self.covered();
-        let (old, new) = (self.own, advert::standing_in(cx.view.catalog, self.read_for));
+        let (old, new) = (self.own, advert::synopsis_in(cx.view.catalog, self.read_for));
         let search = Search { classes: old.search.classes, ..new.search };
-        self.own = Standing { holds_back: old.holds_back, search, ..new };
+        self.own = Synopsis { holds_back: old.holds_back, search, ..new };
         old.urgent_digest != new.urgent_digest
     }
 
@@ -91,11 +91,11 @@ impl Peer {
             && !self.relays_all
             && cx.allowance.spare_bytes < (classes.len() - taken().count()) as u64 * STATEMENT_BYTES;
         let own = if is_short { ClassFilter::of(taken()) } else { ClassFilter::NONE };
-        let theirs = self.standing().and_then(|theirs| theirs.search.classes).unwrap_or_default();
+        let theirs = self.synopsis().and_then(|theirs| theirs.search.classes).unwrap_or_default();
         self.owes_receipt |= own != self.own.search.classes.unwrap_or_default();
         self.own.search.classes = ([own, theirs] != [ClassFilter::NONE; 2]).then_some(own);
         if self.read_for != self.covered() {
-            self.read_standing(cx);
+            self.read_synopsis(cx);
         }
     }
 }

@@ -15,7 +15,7 @@ use crate::score::{self, Promise};
 use crate::sim;
 
 #[derive(Clone, Debug, Default)]
-pub struct Plan {
+pub struct Plot {
     pub(super) spec: Spec,
     pub(super) meetings: Vec<Meeting>,
     /// The bundles.
@@ -63,7 +63,7 @@ impl fmt::Display for Failure {
 
 impl std::error::Error for Failure {}
 
-impl Plan {
+impl Plot {
     pub fn scenario(&self) -> Result<Scenario> {
         let row = |Meeting { start_s, end_s, link, devices }| Row {
             start_s,
@@ -75,7 +75,7 @@ impl Plan {
         Scenario::with_rows(self.spec.clone(), self.files.clone(), self.meetings.iter().cloned().map(row).collect())
     }
 
-    /// Runs the plan. Every start, activation and status is audited, and the end must find everyone up to date.
+    /// Runs the plot. Every start, activation and status is audited, and the end must find everyone up to date.
     pub fn check(&self) -> Option<Failure> {
         let failure = |kind: &str, detail| Some(Failure { kind: kind.into(), detail });
         match catch_unwind(AssertUnwindSafe(|| self.run())) {
@@ -140,11 +140,11 @@ impl Plan {
     pub fn shrink(mut self, mut failure: Failure) -> (Self, Failure) {
         let mut skipped = 0;
         loop {
-            let smaller = self.simplifications().skip(skipped).enumerate().find_map(|(place, plan)| {
-                plan.check().filter(|found| found.kind == failure.kind).map(|found| (place, plan, found))
+            let smaller = self.simplifications().skip(skipped).enumerate().find_map(|(place, plot)| {
+                plot.check().filter(|found| found.kind == failure.kind).map(|found| (place, plot, found))
             });
             match smaller {
-                Some((place, plan, found)) => (self, failure, skipped) = (plan, found, skipped + place),
+                Some((place, plot, found)) => (self, failure, skipped) = (plot, found, skipped + place),
                 None if skipped > 0 => skipped = 0,
                 None => return (self, failure),
             }
@@ -154,24 +154,24 @@ impl Plan {
     fn simplifications(&self) -> impl Iterator<Item = Self> {
         let without = |count: usize, remove: fn(&mut Self, usize) -> bool| {
             (0..count).filter_map(move |place| {
-                let mut plan = self.clone();
-                remove(&mut plan, place).then_some(plan)
+                let mut plot = self.clone();
+                remove(&mut plot, place).then_some(plot)
             })
         };
-        let hostiles = without(self.spec.hostile.len(), |plan, place| {
-            let name = plan.spec.hostile.remove(place).devices;
-            plan.meetings.iter_mut().for_each(|meeting| meeting.devices.retain(|device| *device != name));
-            plan.meetings.retain(|meeting| meeting.devices.len() > 1);
+        let hostiles = without(self.spec.hostile.len(), |plot, place| {
+            let name = plot.spec.hostile.remove(place).devices;
+            plot.meetings.iter_mut().for_each(|meeting| meeting.devices.retain(|device| *device != name));
+            plot.meetings.retain(|meeting| meeting.devices.len() > 1);
             true
         });
-        let faults = without(self.spec.faults.len(), |plan, place| plan.spec.faults.remove(place).at_s < plan.storm_s);
-        let meetings = without(self.meetings.len(), |plan, place| plan.meetings.remove(place).start_s < plan.storm_s);
+        let faults = without(self.spec.faults.len(), |plot, place| plot.spec.faults.remove(place).at_s < plot.storm_s);
+        let meetings = without(self.meetings.len(), |plot, place| plot.meetings.remove(place).start_s < plot.storm_s);
         let bundles =
-            without(self.spec.bundles.len(), |plan, place| plan.spec.bundles.remove(place).at_s < Some(plan.storm_s));
+            without(self.spec.bundles.len(), |plot, place| plot.spec.bundles.remove(place).at_s < Some(plot.storm_s));
         let rotations =
-            without(self.spec.rotations.len(), |plan, place| plan.spec.rotations.remove(place).at_s < plan.storm_s);
+            without(self.spec.rotations.len(), |plot, place| plot.spec.rotations.remove(place).at_s < plot.storm_s);
         let thefts =
-            without(self.spec.rotations.len(), |plan, place| plan.spec.rotations[place].stolen_s.take().is_some());
+            without(self.spec.rotations.len(), |plot, place| plot.spec.rotations[place].stolen_s.take().is_some());
         hostiles.chain(rotations).chain(thefts).chain(faults).chain(meetings).chain(bundles)
     }
 }
