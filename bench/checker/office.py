@@ -191,7 +191,7 @@ class Office(Machine):
 
     @staticmethod
     def standing(status: dict[str, Any], cls: str) -> Event:
-        """A class's version, and whether docs/keys.md tells the operator to publish it again."""
+        """A class's version, and whether docs/runbooks.md tells the operator to publish it again."""
         shown = next((shown for shown in status["classes"] if shown["class"] == cls), None)
         is_sound = shown and shown["standing"] == "current" and shown["version"] >> 40 == status["epoch"]
         is_doubted = not shown or not is_sound or bool(shown.get("conflict") or shown.get("lapsed"))

@@ -1,4 +1,4 @@
-"""Right (docs/bucket.md: "An object that the server refuses to give counts as lost"): `issuer status` on a machine that has a lost
+"""Right: an object that the server refuses to give counts as lost. So `issuer status` on a machine that has a lost
 file puts it back, or fails. A publishes a revocation, and a lifecycle rule archives its payloads (403 until they are written again).
 Only B has a daemon. Its message says to run `issuer status` on A. After that a new truck must get the revocation, or that status must have
 failed. --control deletes the payloads instead."""

@@ -1,4 +1,4 @@
-"""Right: a delegate whose revocation is replaced by a signer that never heard of it is shown a conflict (docs/keys.md).
+"""Right: a delegate whose revocation is replaced by a signer that never heard of it is shown a conflict.
 The issuer and a delegate D share a bucket. A second delegate E revokes, and carries that to a truck. D publishes a routine release, and the issuer
 an urgent one, which replaces the revocation on the truck. E's daemon then hears it. With --control the issuer makes the routine release too.
 Usage: SCRIPT DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""

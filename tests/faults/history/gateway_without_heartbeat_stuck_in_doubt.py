@@ -1,4 +1,4 @@
-"""Right (docs/keys.md): if a gateway can be reached, `issuer run` ends a restored issuer's doubt, and it can revoke.
+"""Right (docs/runbooks.md): if a gateway can be reached, `issuer run` ends a restored issuer's doubt, and it can revoke.
 A rebuilt issuer rotated, had nothing to confirm in the new epoch, and then lost its floor, so the gateway has no heartbeat.
 Usage: SCRIPT DRIFTCAST.  Exit 0: right; 1: fault; 2: could not test."""
 

@@ -1,4 +1,4 @@
-"""Right (docs/keys.md: a routine publication is refused "while the class has an urgent release that was only heard from the fleet").
+"""Right: a routine publication is refused while the class has an urgent release that was only heard from the fleet.
 An issuer with no bucket is restored from a backup that lacks a revocation, and hears it from its gateway. Before any person has looked, the
 scheduled job publishes its list, which lacks the revocation. The job must fail, or the gateway keep the revocation, or status fail.
 With --control the job runs before the issuer has heard the gateway."""

@@ -1,4 +1,4 @@
-"""Right: a conflict's winner is signed again above the loser, however many releases that side has (docs/keys.md).
+"""Right: a conflict's winner is signed again above the loser, however many releases that side has.
 A publishes, and the bucket is restored to before that. A runner then publishes 20 times, the last with a clock ten minutes slow.
 With --control it publishes three times.
 Usage: SCRIPT DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""

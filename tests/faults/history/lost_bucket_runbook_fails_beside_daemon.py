@@ -1,4 +1,4 @@
-"""Right: "The bucket was restored or lost" in docs/keys.md works as printed, "on a machine that runs `issuer run`".
+"""Right: "The bucket was restored or lost" in docs/runbooks.md works as printed, on a machine that runs `issuer run`.
 
 With --control the daemon is stopped first, which the runbook asks only of the other machines, and only if the address has changed.
 Usage: lost_bucket_runbook_fails_beside_daemon.py DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""

@@ -1,4 +1,4 @@
-"""Right (docs/keys.md: a routine publication is refused "while the class has an urgent release that was only heard from the fleet").
+"""Right: a routine publication is refused while the class has an urgent release that was only heard from the fleet.
 A third machine of the bucket has lost its floor, and has run one command. The bucket has lost nothing. Later B loses the bucket and
 revokes, and A overhears that. A runner's routine job, whose `issuer log` lacks the revocation, must not undo it in silence.
 With --control the third machine keeps its floor."""

@@ -1,4 +1,4 @@
-"""Right: a conflict's winner is signed again above the loser, however many releases that side has (docs/keys.md).
+"""Right: a conflict's winner is signed again above the loser, however many releases that side has.
 A revokes, and the bucket is restored to before that. A runner revokes with a clock ten minutes slow, and then publishes 19 routine releases
 with a right one. With --control it publishes two.
 Usage: SCRIPT DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""

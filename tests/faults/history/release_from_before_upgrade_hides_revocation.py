@@ -1,4 +1,4 @@
-"""Right: a delegate whose revocation is replaced by a signer that never heard of it is shown a conflict (docs/keys.md).
+"""Right: a delegate whose revocation is replaced by a signer that never heard of it is shown a conflict.
 The delegate revokes, and carries that to a truck. The issuer, still at c62db97, publishes an urgent release that stays in its office.
 It is upgraded and publishes another, which replaces the revocation on the truck. With --control it is upgraded before both.
 Usage: SCRIPT DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""

@@ -1,5 +1,5 @@
 """Right: a restored issuer that runs beside a gateway hears the revocation which it has forgotten, and refuses a routine publication.
-The issuer is restored from a whole backup, without its floor, and rotates. As docs/keys.md says, `issuer run` is started, the operator waits
+The issuer is restored from a whole backup, without its floor, and rotates. As docs/runbooks.md says, `issuer run` is started, the operator waits
 for "doubt":"none" (and 70 s more), and publishes the class again. Nothing asks for --urgent, the revocation is undone, and no alarm comes.
 With --control the backup has only `keys`, `settings.json` and `trust.json`.
 Usage: restored_and_rotated_issuer_never_hears_revocation.py DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""

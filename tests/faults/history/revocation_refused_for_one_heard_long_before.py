@@ -1,5 +1,5 @@
 """Right: an urgent publication fails only if an urgent one has changed the class since its command began.
-B loses the bucket and revokes, and A's daemon overhears that. 20 s later a runner publishes with --urgent, as docs/keys.md asks. Nothing
+B loses the bucket and revokes, and A's daemon overhears that. 20 s later a runner publishes with --urgent, as docs/runbooks.md asks. Nothing
 overlaps it and nothing is killed, so it must be published. With --control `issuer status` runs on A in between."""
 
 import time

@@ -1,6 +1,6 @@
 """A truck has lost its floor, and is in contact with the issuer. The delegate of `maps` is out of reach of both. A carrier hears the
 delegate's fresh heartbeat, and then stays beside the truck. With --beam, the truck listens to the delegate's own one-way link instead.
-Right (docs/keys.md): the truck gets `maps` back, since a fresh heartbeat of the delegate's is beside it.
+Right (docs/runbooks.md): the truck gets `maps` back, since a fresh heartbeat of the delegate's is beside it.
 In the control the carrier is beside the truck already when the heartbeat comes.
 Usage: SCRIPT DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""
 

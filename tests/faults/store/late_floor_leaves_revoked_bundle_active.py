@@ -1,6 +1,6 @@
 """A truck keeps its floor on a card. The card drops out for 6 s and comes back; the truck then takes a revocation. Later its data is
 restored from an older backup, and at that start the card is mounted 5 s after the daemon.
-Right (docs/storage.md "rises to a floor that is mounted after its start"): once the card is there, the revoked bundle is not in active/.
+Right: once the card is there, the revoked bundle is not in active/.
 In the control the card never drops out before.  Usage: SCRIPT DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""
 
 import json

@@ -1,6 +1,6 @@
 """Right: after `revoke --overrule` a truck does not keep a thief's bundle of a delegated class while every command and status passes.
 
-docs/keys.md: `--overrule` puts every class back, and "a class stays disputed ... if it is delegated". The issuer's key is stolen, and the thief gives
+docs/runbooks.md: `--overrule` puts every class back unless it is delegated. The issuer's key is stolen, and the thief gives
 a truck that is away a bundle of the delegated class. The operator overrules. The truck returns to the gateway, and takes the new root. The issuer's and
 the delegate's daemons run throughout. With --control the truck returns before the revocation. AT=gateway robs the gateway while the issuer is down.
 Usage: overrule_leaves_thief_in_delegated_class.py DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""

@@ -1,7 +1,7 @@
 """Right: a lost issuer is rebuilt from the root key and any trust.json, by `join`, `rotate` and `publish`. A class that the
 rotation leaves behind is listed, and `issuer status` fails until it is published again.
 The saved trust.json is of the last epoch, but `badges` was made after it. Its revocation has reached the gateway, and not yet the truck, when
-the issuer's disk is lost. The operator follows "The issuer's disk is lost" in keys.md, publishes every class that the commands name, and starts
+the issuer's disk is lost. The operator follows "The issuer's disk is lost" in runbooks.md, publishes every class that the commands name, and starts
 the daemon beside the gateway. With --control the saved trust.json lists `badges`.
 Usage: rebuild_strands_unlisted_class.py DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""
 

@@ -1,6 +1,6 @@
 """Right: once a key is revoked, what it signs no longer counts. It must not fail `issuer status`, or use up the issuer's classes.
 
-The operator follows docs/keys.md for a thief on the issuer's machine: rebuild, revoke, publish again. Status passes. Afterwards the thief
+The operator follows docs/runbooks.md for a thief on the issuer's machine: rebuild, revoke, publish again. Status passes. Afterwards the thief
 signs new classes with the revoked key, and sends them to the issuer's link. No device has them. With --control the issuer is not rebuilt.
 Usage: revoked_key_makes_up_classes_on_rebuilt_issuer.py DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""
 

@@ -1,7 +1,7 @@
-"""Right: after each runbook of docs/keys.md, run in its printed order while the stolen key stays in use, all trucks have the operator's bundles.
+"""Right: after each runbook of docs/runbooks.md, run in its printed order while the stolen key stays in use, all trucks have the operator's bundles.
 
 The thief has a copy of the first online keys. He publishes every class, and one of his own, several times a second, and runs a daemon beside the
-gateway to the end. A runbook that does not revoke is followed by "A key was stolen". Then these trucks must hold the operator's bundles and none of the
+gateway to the end. A runbook that does not revoke is followed by "The issuer's key was stolen". Then these trucks must hold the operator's bundles and none of the
 thief's: one that was always there, one that left with the thief's bundles, and new ones with the old and the new trust file. `issuer status` must pass.
 CASE=RUNBOOK[,bucket][,delegate][,routine][,ahead][,mixed] runs one case (mixed: trucks of c62db97). Without it four run, or with ALL=1 all 32,
 each in a namespace of its own and with the options in MORE. With --control there is no thief.

@@ -1,4 +1,4 @@
-"""Right (docs/keys.md): a release that the issuer's key signed and its log lacks makes `issuer status` fail,
+"""Right (docs/runbooks.md): a release that the issuer's key signed and its log lacks makes `issuer status` fail,
 as a suspected theft or, with a key from before a restore, as a conflict.
 
 The issuer once lost its floor, and has published its only class again, so it shows no doubt. A thief then signs a class that the

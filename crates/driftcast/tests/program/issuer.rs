@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crate::support::{
-    Device, Fleet, Process, address, complaints, driftcast, fails, noise, shell_blocks, succeeds, udp, wait_until,
+    Device, Fleet, Process, address, complaints, driftcast, fails, manual_section, noise, shell_blocks, succeeds, udp,
+    wait_until,
 };
 use driftcast_core::Timestamp;
 use driftcast_issuer::Issuer;
@@ -38,9 +39,22 @@ fn copy(from: &Path, to: &Path) {
 
 #[test]
 fn the_runbooks_commands_work() {
-    let page = fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/keys.md")).unwrap();
-    let (page, _) = page.split_once("## Incidents with a bucket").unwrap();
-    let script = format!("driftcast() {{ \"$0\" \"$@\"; }}\n{}", shell_blocks(page));
+    let keys = |heading| shell_blocks(&manual_section("keys.md", heading));
+    let runbook = |heading| shell_blocks(&manual_section("runbooks.md", heading));
+    let script = [
+        "driftcast() { \"$0\" \"$@\"; }; ISSUER=issuer".into(),
+        keys("Start a fleet"),
+        "LAST_GOOD=$(driftcast issuer log issuer | awk 'END { print $5 }'); echo 'deny 18' >>policy.txt".into(),
+        runbook("Send an urgent revocation"),
+        runbook("Undo a bad release"),
+        keys("Rotate the keys"),
+        runbook("The issuer's key was stolen"),
+        keys("Several root holders"),
+        keys("Delegate a class"),
+        "cp issuer/trust.json saved-trust.json; rm -r issuer issuer.floor".into(),
+        runbook("The issuer's disk is lost"),
+    ]
+    .join("\n");
     let dir = tempfile::tempdir().unwrap();
     succeeds(Command::new("sh").args(["-ec", &script]).arg(driftcast().get_program()).current_dir(&dir));
     let status = |name| -> Value {

@@ -61,6 +61,13 @@ pub fn shell_blocks(page: &str) -> String {
     page.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0).collect()
 }
 
+/// The text under one second-level heading of a page in `docs/`.
+pub fn manual_section(page: &str, heading: &str) -> String {
+    let text = fs::read_to_string(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs").join(page)).unwrap();
+    let section = text.split("\n## ").find(|section| section.lines().next().unwrap().ends_with(heading));
+    section.unwrap_or_else(|| panic!("{page} has no heading {heading:?}")).to_owned()
+}
+
 /// Incompressible bytes.
 pub fn noise(len: usize, seed: u64) -> Vec<u8> {
     let mut bytes = vec![0; len];

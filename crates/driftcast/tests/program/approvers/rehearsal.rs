@@ -1,21 +1,19 @@
 //! A whole incident, with the manual's own commands: two approvers revoke, the coverage page follows it, and an audit passes.
 
-use std::fs;
 use std::process::Command;
 
 use serde_json::{Value, json};
 
 use super::Office;
-use crate::support::{Fleet, address, driftcast, fails, shell_blocks, succeeds, udp, wait_until};
+use crate::support::{Fleet, address, driftcast, fails, manual_section, shell_blocks, succeeds, udp, wait_until};
 
 const REVOCATION: &[u8] = b"deny 17\ndeny 18\n";
 
 impl Office {
     /// Runs the commands under one heading of the approvers' page.
     fn follow(&self, heading: &str) -> String {
-        let page = fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/approvers.md")).unwrap();
-        let section = page.split("\n## ").find(|section| section.starts_with(heading)).unwrap();
-        let script = format!("driftcast() {{ \"$0\" \"$@\"; }}\n{}", shell_blocks(section));
+        let section = manual_section("approvers.md", heading);
+        let script = format!("driftcast() {{ \"$0\" \"$@\"; }}\n{}", shell_blocks(&section));
         let mut shell = Command::new("timeout");
         succeeds(shell.args(["120", "sh", "-ec", &script]).arg(driftcast().get_program()).current_dir(self.0.path("")))
     }

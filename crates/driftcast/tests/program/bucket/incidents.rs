@@ -1,16 +1,15 @@
-//! The numbered steps of `docs/keys.md`, each run as written in the middle of its incident.
+//! The numbered steps of `docs/runbooks.md`, each run as written in the middle of its incident.
 
 use std::fs;
 use std::process::Command;
 
 use super::machine::{Machine, STATE};
 use super::server::{Fate, Server};
-use crate::support::{Fleet, address, fails, shell_blocks, succeeds, udp};
+use crate::support::{Fleet, address, fails, manual_section, shell_blocks, succeeds, udp};
 
 /// The commands of each step that has any, under a heading.
 fn steps(heading: &str) -> Vec<String> {
-    let page = fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/keys.md")).unwrap();
-    let section = page.split("\n### ").find(|section| section.starts_with(heading)).unwrap();
+    let section = manual_section("runbooks.md", heading);
     section.split_inclusive("```\n").map(shell_blocks).filter(|step| !step.is_empty()).collect()
 }
 
@@ -19,14 +18,14 @@ fn shell(machine: &Machine, steps: &[String]) -> Command {
     let (program, mut shell) = (machine.command("status"), Command::new("/bin/sh"));
     shell.env_clear().envs(program.get_envs().filter_map(|(name, value)| Some((name, value?))));
     shell.args(["-ec", &format!("driftcast() {{ \"$0\" \"$@\"; }}\n{}", steps.concat())]).arg(program.get_program());
-    shell.current_dir(machine.dir.parent().unwrap());
+    shell.env("ISSUER", &machine.dir).current_dir(machine.dir.parent().unwrap());
     shell
 }
 
 #[test]
 #[ignore = "needs weed"]
 fn a_revocation_during_an_outage_stays_in_force_until_the_operator_joins_it_with_a_routine_release() {
-    let (fleet, server, at, steps) = (Fleet::new(), Server::start(), address(), steps("A revocation during an outage"));
+    let (fleet, server, at, steps) = (Fleet::new(), Server::start(), address(), steps("The bucket is out"));
     let first = Machine::first(&fleet, &server);
     let (runner, truck) = (first.add(&fleet, &server, "runner"), fleet.device("truck"));
     first.publish("revocations", b"deny 1");
@@ -95,7 +94,7 @@ fn after_a_runners_secrets_were_stolen_no_device_is_left_with_the_thiefs_bundle(
     let _running = (first.run(at, &[]), truck.start(&[udp(address(), &[at])]));
     truck.wait_for("revocations", b"allow all");
 
-    let mut shell = shell(&first, &steps("A CI runner's secrets were stolen"));
+    let mut shell = shell(&first, &steps("A key was stolen, and you use a bucket"));
     let said = succeeds(shell.env("YOURS", maps["version"].to_string()).env("LAST_GOOD", good["version"].to_string()));
     assert!(said.contains("not trusted") && said.contains("signed maps again") && said.contains("some are disputed"));
     assert!(!said.contains("signed revocations again"), "{said}");

@@ -80,8 +80,9 @@ fn promtool_accepts_the_metrics_and_the_manuals_alert_rules() {
     fs::write(rig.fleet.path("test.yaml"), include_str!("coverage_rule.yaml")).unwrap();
     succeeds(&mut command(&rig, "promtool test rules test.yaml"));
     succeeds(&mut command(&rig, "promtool check rules rules.yaml"));
+    let reference = crate::support::manual_section("reference.md", "Metrics");
     for line in rig.text("/metrics").lines().filter_map(|line| line.strip_prefix("# TYPE driftcast_")) {
         let name = line.split(' ').next().unwrap();
-        assert!(manual.contains(&format!("`{name}`")), "the manual does not explain {name}");
+        assert!(reference.contains(&format!("`{name}`")), "the manual does not explain {name}");
     }
 }
