@@ -13,10 +13,11 @@ use crate::{Blob, encoding, memo};
 /// How a parcel of any format starts.
 pub const MAGIC: &[u8] = b"driftcast parcel\n";
 const FORMAT: u8 = 1;
-/// Room for every class's releases and thousands of rotations.
+/// The most that a parcel's statements take. It is room for every class's releases and thousands of rotations.
 const MAX_STATEMENT_BYTES: u64 = 4_000_000;
 const MAX_NUMBER_BYTES: u64 = 10;
-/// The reserve of a budget of 100 kB a day pays for this much, and any link carries it in seconds.
+/// A parcel has no shortcut past routine releases of up to this size. The reserve of a budget of 100 kB a day pays for
+/// this much, and any link carries it in seconds.
 const CHEAP_BYTES: u64 = 5_000;
 
 /// Nothing in a parcel is trusted: a node checks it as it would check frames.

@@ -11,7 +11,7 @@ use crate::error::At;
 use crate::{IssuerError, Result};
 
 const JSON_FORMAT: u32 = 1;
-/// The format of the state, the floor and the files that they name.
+/// The format of the state, the spare and the files that they name.
 pub const STATE_FORMAT: u32 = 4;
 
 /// The places of an issuer's files on one machine.
@@ -19,12 +19,12 @@ pub const STATE_FORMAT: u32 = 4;
 pub struct Paths {
     /// The issuer's directory.
     pub dir: PathBuf,
-    /// A directory outside `dir` and its backups, by which a restored backup is noticed.
+    /// The directory of the *spare*, a replica of the state. It lies outside `dir` and its backups, so that a restore is noticed.
     pub floor: PathBuf,
 }
 
 impl Paths {
-    /// Puts the floor in `DIR.floor`.
+    /// Puts the spare in `DIR.floor`.
     pub fn beside(dir: impl Into<PathBuf>) -> Self {
         let paths = driftcast_store::Paths::beside(dir.into());
         Self { dir: paths.data, floor: paths.floor }
@@ -73,8 +73,8 @@ impl Paths {
         self.floor.join("issuer-arrivals")
     }
 
-    /// Two copies, written in this order.
-    pub(crate) fn floor_copies(&self) -> [PathBuf; 2] {
+    /// The two copies of the spare, which are written in this order.
+    pub(crate) fn spare_copies(&self) -> [PathBuf; 2] {
         ["issuer-a", "issuer-b"].map(|name| self.floor.join(name))
     }
 }

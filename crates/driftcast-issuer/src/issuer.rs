@@ -162,7 +162,7 @@ impl Issuer {
 
     /// Merges this machine's replica with the store's, and signs again each winner that devices would refuse.
     ///
-    /// It fails if the floor or the trust file cannot be brought up to date. Until the floor can be, nothing is signed,
+    /// It fails if the spare or the trust file cannot be brought up to date. Until the spare can be, nothing is signed,
     /// but what was published before can be read and sent.
     pub fn finish(&self) -> Result<()> {
         let ledger = signing::renewed_ledger(&self.0)?;
@@ -174,12 +174,12 @@ impl Issuer {
         self.0.stores.shared().map_or(Ok(()), Store::check)
     }
 
-    /// Tries a write in the directory and in the floor, and leaves nothing behind.
+    /// Tries a write in the directory and in the spare, and leaves nothing behind.
     pub fn check_disk(&self) -> Result<()> {
         let Machine { disk, paths, stores, .. } = &self.0;
-        // Both of the floor's next copies are written before either is placed.
-        let copy_bytes = disk.read(&paths.floor_copies()[0]).map_or(1, |copy| copy.len());
-        stores.local.check().and_then(|()| stores.floor.check_room(2 * copy_bytes))
+        // Both of the spare's next copies are written before either is placed.
+        let copy_bytes = disk.read(&paths.spare_copies()[0]).map_or(1, |copy| copy.len());
+        stores.local.check().and_then(|()| stores.spare.check_room(2 * copy_bytes))
     }
 
     /// Puts back from this machine's copies whatever a store has lost, and returns what is still missing.
@@ -191,8 +191,8 @@ impl Issuer {
     pub fn examine(&self) -> Result<Losses> {
         let mut stores = self.0.stores.clone();
         if self.0.only_looks {
-            // The floor may be only out of sight, and its place must then stay empty.
-            stores.floor = stores.local.clone();
+            // The spare may be only out of sight, and its place must then stay empty.
+            stores.spare = stores.local.clone();
         }
         outbox::until_steady(&self.0, Machine::read, |ledger| {
             upkeep::examine(&stores, ledger).map(|losses| (losses.classes.clone(), losses))
@@ -353,8 +353,8 @@ impl Issuer {
 
     /// What `cursor` has not seen yet. With no news, this costs one read of the store's head.
     ///
-    /// A damaged payload is left out: the relay has its own copy or fetches one, and a publication replaces it.
-    /// While the floor cannot be written, this gives all that may be sent, and from then on that failure.
+    /// A damaged payload is left out: the relay has its own copy or fetches one, and a publication replaces it. While
+    /// the spare cannot be written, this gives all that may be sent, and from then on that failure.
     pub fn news(&self, cursor: &mut Cursor) -> Result<Option<Parcel>> {
         outbox::news(&self.0, cursor, None)
     }

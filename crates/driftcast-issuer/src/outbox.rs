@@ -31,8 +31,8 @@ pub struct Export {
 pub struct Cursor {
     /// The store's head when all that it holds had been handed over.
     head: Option<Head>,
-    /// Likewise the floor, for [`cached_news`].
-    floor: Option<Bytes>,
+    /// Likewise the spare, for [`cached_news`].
+    spare: Option<Bytes>,
     epoch: u32,
     releases: BTreeMap<ClassName, Release>,
     /// The releases that were held back for want of a payload, and whether the relay has since heard of each anyway.
@@ -150,10 +150,10 @@ pub(crate) fn news(
     if export.parcel == Parcel::default() { failure.map_or(Ok(None), Err) } else { Ok(Some(export.parcel)) }
 }
 
-/// The news that the floor and the cache hold in full. It never waits for a shared store.
+/// The news that the spare and the cache hold in full. It never waits for a shared store.
 pub(crate) fn cached_news(machine: &Machine, cursor: &mut Cursor) -> Option<Parcel> {
-    let floor = machine.disk.read(&machine.paths.floor_copies()[0]).ok()?;
-    if cursor.floor.replace(floor.clone()) == Some(floor) {
+    let spare = machine.disk.read(&machine.paths.spare_copies()[0]).ok()?;
+    if cursor.spare.replace(spare.clone()) == Some(spare) {
         return None;
     }
     let alone = machine.without_store();

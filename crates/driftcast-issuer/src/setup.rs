@@ -17,7 +17,7 @@ use crate::replica::machine::{Machine, read_head};
 use crate::replica::restores::new_id;
 use crate::replica::state::{Signed, State, signed_roots};
 use crate::replica::stores::Stores;
-use crate::replica::{authorship, floor, format1, hearing, trust_file};
+use crate::replica::{authorship, format1, hearing, spare, trust_file};
 use crate::roots::proposal::Proposal;
 use crate::roots::rotate;
 use crate::store::{Directory, Store};
@@ -120,7 +120,7 @@ pub(crate) fn init(
     set_aside_unlisted(&machine, proposal.body())?;
     keys.save(&paths.keys())?;
     proposal.write(&*machine.disk, &paths.proposal())?;
-    floor::write(&*machine.disk, paths, &state, machine.shared_address())?;
+    spare::write(&*machine.disk, paths, &state, machine.shared_address())?;
     let mut made = write_settings(&machine);
     drop(lock);
     if made.is_ok() && proposal.is_sealed() {
@@ -210,17 +210,17 @@ pub(crate) fn join(
     }
     let is_delegated = |key| release_key(key).is_some_and(|listed| listed.is_delegated());
     let is_delegate = !keys.is_empty() && keys.iter().all(is_delegated) && machine.stores.remote.is_none();
-    match floor::read(disk, paths)? {
-        // A new delegate or sharer has forgotten nothing, so its missing floor must not pass for a restore.
-        floor::Floor { state: Found::Nothing, .. } if is_delegate || machine.stores.remote.is_some() => {
-            floor::write(disk, paths, &state, machine.shared_address())?;
+    match spare::read(disk, paths)? {
+        // A new delegate or sharer has forgotten nothing, so its missing spare must not pass for a restore.
+        spare::Spare { state: Found::Nothing, .. } if is_delegate || machine.stores.remote.is_some() => {
+            spare::write(disk, paths, &state, machine.shared_address())?;
         }
-        // The operator has left the store that the floor names, and that may hold more.
-        floor::Floor { state: Found::Intact(mut kept), address: address @ Some(_), .. }
+        // The operator has left the store that the spare names, and that may hold more.
+        spare::Spare { state: Found::Intact(mut kept), address: address @ Some(_), .. }
             if address != machine.shared_address() =>
         {
             kept.restores.notice();
-            floor::write(disk, paths, &kept, machine.shared_address())?;
+            spare::write(disk, paths, &kept, machine.shared_address())?;
         }
         _ => {}
     }
@@ -238,7 +238,7 @@ fn has_joined(machine @ Machine { disk, paths, .. }: &Machine, file: &TrustFile,
         return Ok(false);
     }
     let (handed_out, keyring) = (disk.read_if_present(&paths.trust()).at(paths.trust())?, machine.keyring()?);
-    let has_floor = || floor::read(&**disk, paths).is_ok_and(|floor| matches!(floor.state, Found::Intact(_)));
+    let has_spare = || spare::read(&**disk, paths).is_ok_and(|spare| matches!(spare.state, Found::Intact(_)));
     let knows_file = || {
         let known = machine.cached()?;
         let mut with_file = known.clone();
@@ -246,7 +246,7 @@ fn has_joined(machine @ Machine { disk, paths, .. }: &Machine, file: &TrustFile,
     };
     Ok(trust_file::parse(handed_out, paths).ok().flatten().is_some_and(|own| own.trust.continues(&file.trust))
         && keys.iter().all(|key| keyring.get(key.public()).is_some())
-        && (machine.stores.remote.is_none() || has_floor())
+        && (machine.stores.remote.is_none() || has_spare())
         && knows_file()?)
 }
 
@@ -261,13 +261,13 @@ pub(crate) fn open(
     };
     let paths = Paths { floor: floor.unwrap_or(paths.floor), ..paths };
     // Settings that were restored from before a move must not take the machine out of its shared store.
-    let address = floor::read(&*disk, &paths).ok().and_then(|floor| floor.address).or(state);
+    let address = spare::read(&*disk, &paths).ok().and_then(|spare| spare.address).or(state);
     new_machine(disk, &paths, mtu, address.as_deref().map(connect).transpose()?)
 }
 
 pub(crate) fn move_to(machine: &Machine, store: Arc<dyn Store>) -> Result<Machine> {
     let (address, settings) = (Some(store.address()), read_settings(&*machine.disk, &machine.paths)?);
-    // A move that was cut short may have got as far as the floor, or any further. Only a machine that is told to do
+    // A move that was cut short may have got as far as the spare, or any further. Only a machine that is told to do
     // without its own store fills that again.
     let is_half_moved = settings.is_some_and(|settings| settings.state != address);
     if machine.shared_address() == address
@@ -276,7 +276,7 @@ pub(crate) fn move_to(machine: &Machine, store: Arc<dyn Store>) -> Result<Machin
     {
         let stores = Stores { is_cut_off: false, ..machine.stores.clone() };
         let moved = Machine { stores, ..machine.clone() };
-        // A floor that is lost shows a restore only until one is written.
+        // A spare that is lost shows a restore only until one is written.
         moved.ledger()?;
         return leave_directory(moved, None);
     }
@@ -328,13 +328,13 @@ fn note_authorship(machine: &Machine, ledger: &Ledger) -> Result<()> {
     Ok(())
 }
 
-/// Makes the directory name its new store, in which the state is at `generation` unless the floor says so already.
+/// Makes the directory name its new store, in which the state is at `generation` unless the spare says so already.
 fn leave_directory(moved: Machine, generation: Option<u64>) -> Result<Machine> {
     let (disk, paths, lock) = (&*moved.disk, &moved.paths, moved.lock()?);
-    // Whatever was published here in the meantime is in the floor, and follows below.
-    let kept = floor::read(disk, paths)?.state.intact().unwrap_or_default();
+    // Whatever was published here in the meantime is in the spare, and follows below.
+    let kept = spare::read(disk, paths)?.state.intact().unwrap_or_default();
     let generation = generation.unwrap_or(kept.generation);
-    floor::write(disk, paths, &State { generation, ..kept }, moved.shared_address())?;
+    spare::write(disk, paths, &State { generation, ..kept }, moved.shared_address())?;
     write_settings(&moved)?;
     let notice = files::encode(&State { moved_to: moved.shared_address(), ..State::default() });
     disk.replace(&paths.catalog(), notice, Access::Public).at(paths.catalog())?;
@@ -347,9 +347,9 @@ fn new_machine(disk: Arc<dyn Disk>, paths: &Paths, mtu: usize, remote: Option<Ar
     if mtu < MIN_MTU {
         return Err(IssuerError::SmallMtu(mtu));
     }
-    let [floor_file, _] = paths.floor_copies();
-    let [local, floor] = [paths.catalog(), floor_file].map(|head| Directory::new(disk.clone(), head));
-    let stores = Stores { local, floor, remote, is_cut_off: false, failed_swap: Default::default() };
+    let [spare_file, _] = paths.spare_copies();
+    let [local, spare] = [paths.catalog(), spare_file].map(|head| Directory::new(disk.clone(), head));
+    let stores = Stores { local, spare, remote, is_cut_off: false, failed_swap: Default::default() };
     Ok(Machine {
         disk,
         paths: paths.clone(),
@@ -371,7 +371,7 @@ fn claim(machine: &Machine, roots: &[Signed]) -> Result<Lock> {
     Ok(lock)
 }
 
-/// Fails if the directory is an issuer's already, or its trust file or the floor is not that of `roots`' fleet.
+/// Fails if the directory is an issuer's already, or its trust file or the spare is not that of `roots`' fleet.
 ///
 /// A machine of that fleet may exchange one shared store for another, since it may have the only copy of a release.
 fn refuse_existing(machine @ Machine { disk, paths, .. }: &Machine, roots: &[Signed]) -> Result<()> {
@@ -385,9 +385,9 @@ fn refuse_existing(machine @ Machine { disk, paths, .. }: &Machine, roots: &[Sig
     {
         return Err(IssuerError::Exists(paths.dir.clone()));
     }
-    let kept = match floor::read(&**disk, paths)?.state {
+    let kept = match spare::read(&**disk, paths)?.state {
         Found::Intact(state) => state.roots,
-        Found::Format1(body) => format1::floor_roots(paths, &body)?,
+        Found::Format1(body) => format1::spare_roots(paths, &body)?,
         Found::Nothing => Vec::new(),
     };
     match kept.first().is_some_and(|first| roots.first() != Some(first)) {

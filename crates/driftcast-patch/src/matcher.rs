@@ -144,8 +144,8 @@ impl<'a> Index<'a> {
     /// Drops the latest edits if `found`, extended backwards, covers them. In repetitive text the
     /// first matches after a change are often chance ones, and the true one turns up later.
     fn replace_covered(&self, new: &[u8], mut found: Edit, edits: &mut Vec<Edit>) -> Edit {
-        let floor = found.at.saturating_sub(REACH_BACK_BYTES);
-        let reach = found.at - common_suffix(&self.old[..found.from], &new[floor..found.at]);
+        let earliest = found.at.saturating_sub(REACH_BACK_BYTES);
+        let reach = found.at - common_suffix(&self.old[..found.from], &new[earliest..found.at]);
         while edits.pop_if(|edit| edit.at >= reach).is_some() {}
         let gained = found.at - reach.max(edits.last().map_or(0, Edit::new_end));
         found.at -= gained;

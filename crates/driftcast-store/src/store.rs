@@ -23,7 +23,8 @@ use crate::recover::{examine, holds};
 
 /// A Merkle cap this small is built again in less time than slow flash takes for a sync.
 const CHEAP_MERKLE_CAP_BYTES: usize = 128;
-/// It is beside the floor, so that it outlives the data directory.
+/// The file with a second copy of what is known about the clock. It is beside the floor, so that it outlives the data
+/// directory.
 pub(crate) const SPARE_CLOCK: &str = "clock";
 /// A scratch file is written this much at a time.
 const SCRATCH_STEP_BYTES: u64 = 1 << 20;
@@ -35,7 +36,8 @@ pub struct Store {
     pub(crate) first_root: Statement,
     pub(crate) state: Mutex<State>,
     pub(crate) repairs: Vec<String>,
-    /// It is outside the state, so that a report never waits for the disk.
+    /// Whether a daemon began the floor on what may be a bare mount point. This is outside the state, so that a report
+    /// never waits for the disk.
     pub(crate) is_makeshift: AtomicBool,
     pub(crate) check: OnceLock<Arc<dyn BundleCheck>>,
 }
@@ -51,7 +53,7 @@ pub trait BundleCheck: Send + Sync {
 }
 
 pub(crate) struct State {
-    /// What both copies hold, unless `doubt` says otherwise.
+    /// What both copies of the floor hold, unless `doubt` says otherwise.
     pub floor: FloorRecord,
     /// A class whose activation failed after it was staged. The floor on disk may have committed
     /// it, so the staged bundle must stay until the floor has been written again.
@@ -106,6 +108,7 @@ impl Store {
         self.begin_removal().map(drop)
     }
 
+    /// Begins a change that needs no space, so that it works on a full disk too.
     pub(crate) fn begin_removal(&self) -> io::Result<MutexGuard<'_, State>> {
         let mut state = locked(&self.state);
         // A store that was this process's may come back with its disk.
@@ -179,6 +182,8 @@ impl Store {
         synced.and_then(|()| disk.rename(&draft, &staged)).inspect_err(|_| drop(disk.remove(&draft)))
     }
 
+    /// Stages the bundle, raises the floor, and renames the bundle into `active/`. Raising the floor is the commit,
+    /// since the next start finishes the rest. "Activation" in `docs/files.md` has the outcome of a crash in each step.
     fn commit(&self, state: &mut State, bundle: &VerifiedBundle) -> io::Result<()> {
         let (release, disk, paths) = (bundle.release(), &self.disk, &self.paths);
         let (staged, active) = (paths.staged(&release.class), paths.active(&release.class));

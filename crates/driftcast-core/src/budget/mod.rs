@@ -20,19 +20,20 @@ const EARLIEST_WALL_MS: i64 = 1_704_067_200_000;
 const RESUME_BYTES: f64 = 8_000.0;
 /// Spending is saved this share of the budget ahead, which is the most that a crash forfeits.
 const SAVED_AHEAD: f64 = 0.01;
-/// A small bucket's part of that is at most this share of its depth, and no more than it has paid since the start.
+/// Upkeep and the reserve are each saved ahead by at most this share of their depth, and by no more than they have paid
+/// since the start.
 const SMALL_SAVED_AHEAD: f64 = 0.05;
 /// The most time that steps of the wall clock are credited with, from one start to the next.
 const MOST_STOPPED_MS: i64 = 2 * 86_400_000;
 
-/// Pays for everything while it lasts. Only this bucket is ever deep in debt.
+/// The *general* bucket pays for everything while it lasts. Only this bucket is ever deep in debt.
 const GENERAL: usize = 0;
-/// Then pays for the beacons and handshakes by which urgent releases are found.
+/// Once the general bucket is empty, *upkeep* pays for the beacons and handshakes by which urgent releases are found.
 const UPKEEP: usize = 1;
-/// Then pays for urgent data.
+/// Once the general bucket is empty, the *reserve* pays for urgent data.
 const RESERVE: usize = 2;
-/// Half of it is opened for each new urgent release or root. Otherwise a beam that repeats the last revocation, or a
-/// stranger who keeps asking for it, would leave nothing for the next.
+/// Half of the *sealed* bucket is opened for each new urgent release or root. Otherwise a beam that repeats the last
+/// revocation, or a stranger who keeps asking for it, would leave nothing for the next.
 const SEALED: usize = 3;
 /// Revocations that are heard within this long have one share between them, for as long as it lasts.
 const SHARING_US: u64 = DAY_US as u64;
@@ -42,7 +43,7 @@ const DEPTHS: [f64; 4] = [0.15, 0.01, 0.07, 0.07];
 const KEPT_SHARE: f64 = 0.75;
 /// No limit on what a refill adds to each bucket.
 const ANY: [f64; 4] = [f64::INFINITY; 4];
-/// The most that each of the two reserves takes of the refill. The general one gets the rest.
+/// The most that the reserve and the sealed bucket each take of the refill, while the general bucket has room.
 const REFILL_SHARE: f64 = 0.1;
 /// Upkeep may take this much, since a small budget must still keep a peer's lease.
 const UPKEEP_REFILL_SHARE: f64 = 0.3;
@@ -51,19 +52,22 @@ const UPKEEP_REFILL_SHARE: f64 = 0.3;
 const PROBE_SHARES: (f64, f64) = (0.2, 0.02);
 /// A pause after a probe is at most this many times that of their lasting pace.
 const SLOWEST_PROBES: f64 = 16.0;
-/// It is at most this many times that when only the buckets are low, which upkeep's refill can pay for without end.
+/// While the probes' own share lasts and only the buckets are low, the pause is at most this many times that of their
+/// lasting pace. Upkeep's refill can pay for that without end.
 const POOREST_PROBES: f64 = 3.0;
 /// While upkeep is scarce, probes still have this share of the refill, and can save it up for a keepalive's bytes.
 const TRICKLE: (f64, f64) = (UPKEEP_REFILL_SHARE / 2.0, 64.0);
 /// The part of the general bucket's depth that is kept for statements, and for payloads which it can finish.
 const SHORT_SHARE: f64 = 1.0 / 3.0;
-/// Below that, longer ones still have this share of the refill.
+/// When only that part is left, longer payloads still have this share of the refill, so that short ones cannot starve
+/// them.
 const LONG_REFILL_SHARE: f64 = 0.6;
 /// The part of the reserve's depth that is kept for the device's own revocations.
 const OWN_SHARE: f64 = 0.5;
-/// The part of it that an uplink can spend only while the device lacks one of those.
+/// The part of the reserve's depth that an uplink can spend only while the device lacks a revocation of its own.
 const LOCKED_SHARE: f64 = 0.4;
-/// While it lacks one and has less than that, the reserve takes this much of the refill.
+/// While the device lacks such a revocation and the reserve holds less than [`LOCKED_SHARE`], the reserve takes this
+/// much of the refill.
 const NEEDY_REFILL_SHARE: f64 = 0.35;
 
 /// What a link may still spend.

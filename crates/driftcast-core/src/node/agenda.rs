@@ -11,7 +11,7 @@ pub struct Agenda {
     pub jobs: Queue,
     pub timers: Timers,
     pub events: VecDeque<Event>,
-    /// They are only added to. No decision reads them.
+    /// The counters are only added to. No decision reads them.
     pub counters: Counters,
     /// What the links have not been told yet.
     pub news: Option<News>,

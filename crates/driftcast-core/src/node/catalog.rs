@@ -17,16 +17,19 @@ use crate::storage::Floor;
 use crate::wire::Awaited;
 use crate::{ClassId, ClassName, MAX_CLASSES, Timestamp, Uptime, Version, encoding, hash};
 
-/// Live and retired classes together. A retirement must go on being relayed, so only a new root frees its place.
+/// The most classes that a node knows, live and retired together. A retirement must go on being relayed, so only a new
+/// root frees its place.
 const MAX_NAMES: usize = 256;
 
+/// The error for a statement that was checked because it might show a dispute, and shows none.
 pub const NO_RIVAL: StatementError = StatementError::Invalid("the release is superseded");
 
 pub struct Catalog {
     pub trust: Trust,
-    /// The one with the highest counter.
+    /// The issuer's heartbeat with the highest counter.
     pub heartbeat: Option<Heartbeat>,
-    /// The last that was signed after the node started.
+    /// The last heartbeat that is known to have been signed after the node started. A device without its floor relies
+    /// on it.
     fresh_heartbeat: Option<Heartbeat>,
     /// When the heartbeat came, and each earlier one that a class's confirmation is from.
     pub heartbeat_dates: Dates,
@@ -39,6 +42,7 @@ pub struct Catalog {
     pub enrolled: bool,
     /// Why a statement that the fleet's keys signed could not be read.
     pub unreadable: Option<StatementError>,
+    /// The hash of the [inventory](Self::inventory) that adverts carry.
     pub digest: [u8; 4],
     /// A root that others hold in place of one of this chain's. They refuse every statement of the newest keys.
     pub twin_root: Option<Statement>,
@@ -202,7 +206,8 @@ impl Catalog {
         silent.filter_map(|(_, class)| class.active.as_ref()).filter(|active| !self.trust.upholds(active))
     }
 
-    /// One twin is enough for each epoch, and a later epoch's matters more.
+    /// Whether a head may be of a twin root that is worth checking. The node keeps one twin, and that of a later epoch
+    /// matters more.
     fn may_be_twin_root(&self, head: &Head<'_>) -> bool {
         let held = self.twin_root.as_ref().map_or(1, |twin| twin.head().version.epoch());
         let own = self.trust.roots().get((head.version.epoch() as usize).wrapping_sub(1));
@@ -245,8 +250,8 @@ impl Catalog {
             || class.newest.iter().all(|newest| is_delegates(&self.trust, newest))
     }
 
-    /// The same for a former release. The issuer's node cannot tell its own from a thief's, but its newest says which
-    /// urgent version the issuer stands by.
+    /// Whether a former release may go on a one-way link. The issuer's node cannot tell its own from a thief's, but its
+    /// newest release says which urgent version the issuer stands by.
     pub fn may_beam_former(&self, class: &Class, former: &Release) -> bool {
         let is_included = class.is_newest_imported && class.newest.iter().any(|it| it.urgent == former.version);
         !self.is_issuers || is_included || former.version == class.imported_urgent || is_delegates(&self.trust, former)
@@ -269,7 +274,8 @@ impl Catalog {
         })
     }
 
-    /// Call after any change to the newest releases, the active ones or the heartbeat.
+    /// Works out the digest and the confirmations again. Call it after any change to the newest releases, the active
+    /// ones or the heartbeat.
     pub fn refresh(&mut self) {
         self.digest = hash::cut(&[&encoding::encode(&self.inventory().collect::<Vec<_>>())]);
         let Some(heartbeat) = &self.heartbeat else { return };
@@ -281,6 +287,7 @@ impl Catalog {
         }
     }
 
+    /// Each class's newest version, in the order of the ids.
     pub fn inventory(&self) -> impl Iterator<Item = (ClassId, Version)> {
         self.classes.iter().filter_map(|(id, class)| Some((*id, class.newest.as_ref()?.version)))
     }
@@ -377,8 +384,9 @@ impl Catalog {
         for (id, class) in &mut self.classes {
             let others = class.in_between.others().filter(|release| class.takes && class.is_eligible(release));
             let fresh = class.targets().chain(others).filter(|release| class.dates.is_fresh(release.issued, clock));
-            // The issuer's heartbeat leaves out the classes that have ended, and all that a delegate publishes. Another
-            // word counts only beside it, since the issuer may have published the class too.
+            // The issuer's heartbeat leaves out the classes that have ended, and all that a delegate publishes. A
+            // delegate's heartbeat counts only beside a fresh one of the issuer's, since the issuer may have published
+            // the class too.
             let retirement = class.targets().next().filter(|release| release.retires).map(|release| release.version);
             let unlisted = self.delegates.version_of(&class.name, retirement, &self.trust, clock);
             let listed = self.fresh_heartbeat.as_ref().and_then(|heartbeat| {
@@ -389,6 +397,8 @@ impl Catalog {
         self.note_awaited(clock);
     }
 
+    /// Works out which delegates' heartbeats the device must ask for, so that it can activate their classes without its
+    /// floor.
     pub fn note_awaited(&mut self, clock: &Clock) {
         let is_waiting = |class: &&Class| class.targets().next().is_some_and(|best| !self.vouches_for(class, best));
         let waiting = self.classes.values().filter(is_waiting).map(|class| &class.name);

@@ -17,10 +17,12 @@ use crate::{ClassName, Timestamp, Uptime, Version};
 
 pub struct Class {
     pub name: ClassName,
+    /// Whether the device activates the class. If not, it only relays it.
     pub takes: bool,
     /// The highest version that was ever active.
     pub floor: Option<Version>,
-    /// What every release must follow to be activated: the floor's own, and any minimum.
+    /// The releases that any other must follow to be activated: the floor's own release, and any minimum from a trust
+    /// file or a doubted floor.
     pub bounds: Vec<Release>,
     /// On a device without its floor: the lowest version that a fresh statement has shown to be the newest.
     pub vouched: Option<Version>,
@@ -30,24 +32,28 @@ pub struct Class {
     pub active: Option<Release>,
     /// The highest release that the newest root upholds.
     pub newest: Option<Release>,
+    /// The releases below the newest that bring an urgent version which the device lacks.
     pub in_between: InBetween,
     /// Set if the node only relays the class.
     pub carried: Option<Carried>,
+    /// The superseded releases whose payloads are still kept.
     pub history: History,
     shortcut: Option<Version>,
-    /// A release that contradicts the newest, for which some device refuses that. It is never fetched.
+    /// A release that contradicts the newest, so that a device which has it may refuse the newest. It is kept only so
+    /// that the issuer hears of it, and is never fetched.
     pub rival: Option<Release>,
     /// An urgent release that gave way here to one whose signer cannot have known of it. The issuer must hear of it.
     pub displaced: Option<Release>,
     /// Whether the driver has imported the newest release, wherever the node first heard it.
     pub is_newest_imported: bool,
-    /// The last such release that was itself the urgent decision, or signed it again.
+    /// The version of the last imported release that was itself the urgent decision, or signed that again.
     pub imported_urgent: Version,
     /// The last version that a heartbeat gave for this class while it was active here, and that heartbeat's time.
     pub confirmed: Option<(Version, Timestamp)>,
     pub dates: Dates,
     pub work: Work,
-    /// A release whose date was first heard on another bundle, and when it was heard itself.
+    /// A release that has the same issue time as another bundle, and when it was heard. Its age must count from then,
+    /// and not from when the other was heard.
     same_date: Option<(Version, Uptime)>,
 }
 
@@ -171,9 +177,11 @@ impl Class {
         self.bounds.iter().all(|bound| release.may_follow(bound))
     }
 
-    /// Whether a head may be a better rival than the one known. Every node takes a release with an urgent version that
-    /// the newest leaves out or overlooks, unless it would activate that. A node that only relays the class, as the issuer's does,
-    /// also takes the newest's version on another statement, and an older epoch's that is above what the newest repeats.
+    /// Whether a head may be of a higher [rival](Self::rival) than the one known. Every node takes a release with an
+    /// urgent version that the newest leaves out or overlooks, unless it would activate that release.
+    ///
+    /// A node that only relays the class, as the issuer's does, takes two more kinds. One is another statement with the
+    /// newest's version. The other is an older epoch's release above the decision that the newest repeats.
     pub fn may_be_rival(&self, head: &Head<'_>, lead: ReleaseLead<'_>) -> bool {
         let Some(newest) = &self.newest else { return false };
         let is_above = lead.urgent > newest.urgent
@@ -201,6 +209,8 @@ impl Class {
         self.newest.as_ref().is_some_and(|newest| !newest.retires)
     }
 
+    /// The releases that count now: the newest, the fallback, the active one, and the floor's own if its bundle is
+    /// lost.
     pub fn releases(&self) -> impl Iterator<Item = &Release> {
         self.newest.iter().chain(self.fallback()).chain(&self.active).chain(self.lost())
     }
@@ -237,7 +247,8 @@ impl Class {
         self.in_between.releases().chain(self.history.releases()).filter(|release| trust.upholds(release))
     }
 
-    /// Leaves to the history what the class has given up. It keeps what is offered, and what adds something.
+    /// Moves the releases that the class has given up to its history. The history keeps those that are offered to
+    /// neighbours, and those with bytes that no newer one has.
     pub fn review_history(&mut self, trust: &Trust, holdings: &Holdings, now: Uptime) {
         if self.newest.as_ref().is_some_and(|newest| newest.retires) {
             self.history = History::default();
@@ -259,6 +270,8 @@ impl Class {
             && self.history.donor.is_none_or(|(held, _)| held != version)
     }
 
+    /// Whether this urgent version is above the active decision, or in a relayed class above what the device can pass
+    /// on.
     pub fn lacks_urgent(&self, urgent: Version) -> bool {
         let active = self.takes.then(|| self.active.as_ref().map_or(Version::NONE, |active| active.decision()));
         active.or(self.carried.map(|carried| carried.decision)).is_some_and(|had| urgent > had)

@@ -8,7 +8,7 @@ use crate::statement::{Head, Heartbeat, Release, Statement, Trust};
 use crate::wire::Awaited;
 use crate::{ClassName, Timestamp, Uptime, Version};
 
-/// Each delegate's newest heartbeat in this epoch. None is saved, as none would be fresh.
+/// Each delegate's newest heartbeat in this epoch. None is saved, since after a restart none would be fresh.
 #[derive(Default)]
 pub struct Delegates(BTreeMap<u8, Heard>);
 
@@ -17,7 +17,8 @@ struct Heard {
     at: Uptime,
     keeps_pace: bool,
     pace: Pace,
-    /// How far behind the issuer's time the last that kept pace was dated. One that did not may only be old.
+    /// How far the delegate's clock is behind the issuer's. Only a heartbeat that kept pace shows that, since any other
+    /// may just be old.
     lag_ms: i64,
 }
 
@@ -75,7 +76,7 @@ impl Delegates {
         (keys != 0).then(|| Awaited { keys, after: Timestamp::from_unix_ms(clock.start_ms()) })
     }
 
-    /// Those that a neighbour is waiting for.
+    /// The heartbeats that a neighbour is waiting for.
     pub fn answers(&self, awaited: Awaited) -> impl Iterator<Item = &Statement> {
         let asked = self.0.iter().filter(move |(signer, _)| awaited.keys & bit(**signer) != 0);
         asked.map(|(_, heard)| &heard.heartbeat).filter(move |it| it.time > awaited.after).map(Heartbeat::statement)
@@ -93,7 +94,7 @@ fn signers(class: &ClassName, trust: &Trust) -> impl Iterator<Item = u8> {
     keys.filter(move |(_, key)| key.delegates(class)).map(|(signer, _)| signer)
 }
 
-/// A root has at most 16 release keys.
+/// The bit that stands for a signer in [`Awaited`]. A root has at most 16 release keys.
 fn bit(signer: u8) -> u16 {
     1 << (signer - 1)
 }

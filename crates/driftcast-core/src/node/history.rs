@@ -1,9 +1,8 @@
 //! Superseded releases whose payloads are still worth their room.
 //!
-//! They hold log bytes and symbols that later payloads repeat, the checkpoints from which a mistake is undone, and
-//! what a slow neighbour is in the middle of fetching. Only the shortest way to the newest urgent version is offered to
-//! neighbours, or one in place of an active release or of a checkpoint.
-//! None is activated unless it first becomes its class's fallback.
+//! They hold log bytes and symbols that later payloads repeat, the checkpoints from which a mistake is undone, and what
+//! a slow neighbour is in the middle of fetching. A few are [offered](crate::offers) to neighbours. None is activated
+//! unless it first becomes its class's fallback.
 
 use std::collections::BTreeSet;
 
@@ -16,6 +15,8 @@ use crate::{Uptime, Version};
 
 /// A listener on a slow link may hear a few symbols each of this many releases before it has enough.
 const MAX_RELEASES: usize = 64;
+/// A payload is *leased* while a neighbour is fetching it. This many of the oldest releases with such a payload are
+/// kept whole, and this many of the newest.
 const MAX_LEASED: usize = 2;
 
 /// One class's former releases, newest first.
@@ -24,7 +25,7 @@ pub struct History {
     /// The catalog's releases when it was last looked at.
     current: Vec<Release>,
     former: Vec<Former>,
-    /// The one that a neighbour has offered for its checkpoint, which may be fetched, and when.
+    /// The version that a neighbour has offered as a donor, and when. Its checkpoint may be fetched.
     pub donor: Option<(Version, Uptime)>,
     /// The latest position of a release that was followed by one with another [`crate::statement::Delivery::setting`].
     pub other_setting_at: Option<u64>,
@@ -34,6 +35,7 @@ struct Former {
     release: Release,
     /// Its held payloads that have something which no newer one has.
     kept: Vec<PayloadSpec>,
+    /// How many whole checkpoints of newer former releases are kept. Room goes to the lowest depth first.
     depth: usize,
 }
 

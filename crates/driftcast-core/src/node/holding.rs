@@ -8,7 +8,8 @@ use super::partial::PartialPayload;
 use crate::Uptime;
 use crate::payload::{Branch, MerkleCap, Node, Nodes, PayloadId, PayloadSpec, ProofError, SUBTREE_HEIGHT, Span, Tree};
 
-/// A minted subtree lasts minutes on a slow link, and only minting renews a lease.
+/// A payload is kept for this long after symbols were last minted from it for a neighbour. One minted subtree can last
+/// a slow link for minutes.
 const LEASE_US: u64 = 900_000_000;
 
 pub type Holdings = BTreeMap<PayloadId, Holding>;

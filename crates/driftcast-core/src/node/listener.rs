@@ -16,9 +16,9 @@ use crate::Now;
 use crate::statement::{Head, Kind};
 use crate::wire::{self, Part};
 
-/// Enough for a statement to be lost twice in a row.
+/// This many parts wait for their release or anchor, which is enough for a statement to be lost twice in a row.
 const MAX_WAITING: usize = 64;
-/// Enough for a round of about 30 roots.
+/// This many frames of early roots are held, which is enough for a chain of about 30.
 const MAX_ROOT_FRAMES: usize = 128;
 /// No frame of a beam has more: the pieces of a statement, and an anchor.
 const MAX_PARTS: usize = 12;

@@ -15,7 +15,8 @@ use super::job::Task;
 use crate::Uptime;
 use crate::payload::{PayloadId, Subtree};
 
-/// At most 36 MB, and four times what one stream on the fastest link keeps ahead.
+/// The most minted subtrees that links hold between them. That is at most 36 MB, and four times what one stream on the
+/// fastest link keeps ahead.
 const MAX_READY: usize = 96;
 
 pub struct Mints {

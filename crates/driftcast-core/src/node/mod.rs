@@ -84,20 +84,22 @@ pub struct Node {
     listeners: BTreeMap<LinkId, Listener>,
     /// The shards from all two-way links. Each listener has its own, so that junk from elsewhere cannot push them out.
     chains: Chains,
+    /// The links whose next time to send may have changed. See [`Self::poll_stirred`].
     stirred: BTreeSet<LinkId>,
     receipts: Option<receipts::Watch>,
     noted: gateway::Noted,
 }
 
 impl Node {
-    /// `seed` must differ between devices and between starts: it decides which symbols this node sends.
+    /// Starts a node from what its store has recovered. `seed` must differ between devices and between starts, since it
+    /// decides which symbols this node sends.
     pub fn restore(config: Config, recovered: Recovered, seed: u64, now: Now) -> Self {
         let (links, free_links, listeners, chains, stirred, receipts, noted) = Default::default();
         let state = State::restore(config, recovered, seed, now);
         Self { state, links, free_links, listeners, chains, stirred, receipts, noted }
     }
 
-    /// The id of a removed link may be given out again.
+    /// Adds a link, and returns its id. The id of a removed link may be given out again.
     pub fn add_link(&mut self, now: Now, config: LinkConfig) -> LinkId {
         let id = self.free_links.pop_first().unwrap_or_else(|| {
             self.links.push(None);

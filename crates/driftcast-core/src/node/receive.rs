@@ -17,7 +17,7 @@ use crate::{Now, Uptime};
 /// No honest frame has more parts. It bounds the hashing that one frame can cause.
 const MAX_PARTS: usize = 24;
 
-/// Returns whether the frame brought something urgent that was new and passed its check.
+/// Takes in one frame. Returns [`Traffic::Urgent`] if it brought something urgent that was new and passed its check.
 pub fn take_in(state: &mut State, link: &mut Link, chains: &mut Chains, clocks: Now, mut frame: &[u8]) -> Traffic {
     // No honest frame has two shards, so only the first is worked on.
     let mut first_shard = Some(chains);

@@ -55,7 +55,7 @@ pub struct Head<'a> {
 }
 
 impl<'a> Head<'a> {
-    /// It costs no hash.
+    /// Takes a head apart. That costs no hash, so junk is cheap to refuse.
     pub fn parse(bytes: &'a [u8]) -> Result<Self, StatementError> {
         let (fixed, rest) = bytes.split_at_checked(HEAD_FIXED_BYTES).ok_or(StatementError::Malformed)?;
         let (tag, signer) = (fixed[NONCE_BYTES], fixed[NONCE_BYTES + 1]);

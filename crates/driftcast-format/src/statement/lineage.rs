@@ -74,7 +74,8 @@ impl<const N: usize> Place<'_, N> {
         self.restates().map_or(self.rank.urgent, |(_, urgent)| urgent)
     }
 
-    /// A thief could claim versions that no later decision would replace.
+    /// The lineage's `restates`, unless it names versions above the release's own. A thief could otherwise claim
+    /// versions that no later decision would replace.
     fn restates(&self) -> Option<(Version, Version)> {
         self.lineage.restates.filter(|(version, urgent)| *version < self.rank.decision && *urgent <= self.rank.urgent)
     }
@@ -85,9 +86,10 @@ impl<const N: usize> Place<'_, N> {
         self.rank.may_follow(&floor.rank) && (self.restates().is_none() || !floor.succeeds(self))
     }
 
-    /// Whether its holders take it for an heir of `earlier`. Only parents are named. A more distant heir shows by
-    /// including the same urgent version, and if that is not `earlier`'s own, by its later date, with which it would
-    /// also win as a rival. A wrong clock can make a loser look so, and `earlier` then names it when it is signed again.
+    /// Whether a device takes this release for a descendant of `earlier`. A release names only its parents. A more
+    /// distant descendant shows by including the same urgent version. If that version is not `earlier`'s own, it must
+    /// also have a later date, with which it would win as a rival too. A wrong clock can make a conflict's loser look
+    /// like that, so `earlier` names such a loser when it is signed again.
     pub fn succeeds(&self, earlier: &Self) -> bool {
         let is_heir = self.urgent() == earlier.urgent() && self.issued > earlier.issued && !earlier.names(self.id());
         self.includes(earlier) || (self.id().version > earlier.id().version && is_heir)

@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{ClassName, MAX_CLASSES, Timestamp, encoding, hash};
 
-/// Above this, a 32-bit nonce may not be found.
+/// The highest difficulty of a stamp. Above it, no 32-bit nonce may give one.
 pub const MAX_STAMP_BITS: u8 = 27;
 const MAX_KEYS: usize = 16;
 /// The id of a root's only field. It is optional, since a device that skips it still accepts the same releases.

@@ -76,8 +76,8 @@ impl Trust {
         &self.statements
     }
 
-    /// The newest root, and each that changes what the next must have. Where two chains have parted, one of them
-    /// can check one of these of the other's.
+    /// The newest root, and each root that changed the root keys, the threshold or the stamp. If two chains have
+    /// parted, the holder of one can check one of these roots of the other, and so learn of the twin.
     #[doc(hidden)]
     pub fn telling_roots(&self) -> impl Iterator<Item = &Statement> {
         let tells = |[old, new]: &[RootBody; 2]| {
@@ -141,12 +141,13 @@ impl Trust {
         &self.bodies.iter().flat_map(|root| &root.release_keys).find(|it| it.key == listed.key).unwrap_or(listed).holder
     }
 
-    /// Whether the newest root is such a one, and so lets one key sign the classes that had a panel.
+    /// Whether a program that knows no panels made the newest root, which then lets one key sign the classes that had a
+    /// panel.
     pub fn has_lost_panels(&self) -> bool {
         self.loses_panels_by(self.root())
     }
 
-    /// The same for a root that is only proposed.
+    /// [`Self::has_lost_panels`], for a root that is only proposed.
     pub fn loses_panels_by(&self, root: &RootBody) -> bool {
         root.release_keys.iter().any(|it| it.is_delegated() && matches!(self.first_holder(it), Holder::Panel(_)))
     }

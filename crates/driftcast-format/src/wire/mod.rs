@@ -15,14 +15,14 @@ use crate::statement::Statement;
 
 /// Zeros before or between parts mean nothing.
 const PADDING: u8 = 0x00;
-/// These, and the kinds that later formats add, are followed by their length.
+/// This kind of part is followed by its length. So are the next five, and any that a later format adds.
 const ADVERT: u8 = 0x01;
 const REQUEST: u8 = 0x02;
 const HEAD: u8 = 0x03;
 const PIECE: u8 = 0x04;
 const PEER_STATE: u8 = 0x05;
 const SHARD: u8 = capsule::PART_KIND;
-/// These three have the height at which the proof ends in their low five bits.
+/// This kind and the next two have the height at which the proof ends in their low five bits.
 const NODES: u8 = 0x20;
 const SYMBOL: u8 = 0x40;
 const SYMBOLS: u8 = 0x60;

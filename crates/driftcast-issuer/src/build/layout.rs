@@ -8,7 +8,8 @@ use std::ops::Range;
 use driftcast_format::payload::MIN_LINEAR_SYMBOL_BYTES;
 use driftcast_format::statement::{Gap, MAX_GAPS, MAX_SEGMENTS};
 
-/// One block of the smallest symbols. Every device stores the stream again and builds its tree at each publication.
+/// The longest stream, which is one block of the smallest symbols. It must be short, since every device stores the
+/// stream again and builds its tree at each publication.
 const STREAM_MAX_BYTES: u64 = 1024 * MIN_LINEAR_SYMBOL_BYTES;
 /// A step above this size is a segment of its own.
 const LARGE_STEP_BYTES: u64 = STREAM_MAX_BYTES / 2;
@@ -16,11 +17,14 @@ const LARGE_STEP_BYTES: u64 = STREAM_MAX_BYTES / 2;
 pub(crate) const SMALL_CHECKPOINT_BYTES: u64 = 128 * 1024;
 /// Each segment costs 30 bytes in every repeat of a release, so old ones are joined up to this size.
 const MERGED_MAX_BYTES: u64 = 512 * 1024;
-/// Steps earn a new checkpoint when they reach this share of a large one, and never below this many bytes.
+/// Steps of fewer bytes than this never call for a new checkpoint by their size.
 const CHECKPOINT_MIN_BYTES: u64 = 8 * 1024;
+/// A large checkpoint is replaced once the steps after it reach one part in this many of its size.
 const CHECKPOINT_SHARE: u64 = 3;
-/// However small a step is, a new device writes out the whole bundle for it, and may first study the old one.
+/// A large checkpoint is also replaced once a new device would write this much to apply the steps after it. However
+/// small a step is, the device writes out the whole bundle for it, and may first study the old one.
 const REPLAY_MAX_BYTES: u64 = 512_000_000;
+/// For the same reason at most this many steps follow a large checkpoint, and twice as many a small one.
 const REPLAY_MAX_STEPS: u64 = 64;
 /// A device that is further behind than this takes the checkpoint.
 const HISTORY_MAX_STEPS: usize = 1024;
@@ -109,7 +113,8 @@ impl Layout {
         if has_shrunk || step_bytes > self.checkpoint.compressed_bytes / CHECKPOINT_SHARE {
             let whole = compress(next.position);
             if step_bytes * 5 >= whole.compressed_bytes * 4 {
-                // One byte that no segment covers, so no device mistakes the old version for this one.
+                // A step that costs nearly as much as the whole is not worth a log, so the log starts again. It skips
+                // one position, so that no device mistakes the old version for this one.
                 return Self::fresh(self.position + 1, whole);
             }
         }

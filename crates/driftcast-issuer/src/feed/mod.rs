@@ -228,7 +228,7 @@ impl Feed {
         if self.issuer.shared_address().is_none() {
             return adopt(&self.issuer);
         }
-        // The floor learns first, since a publication during an outage goes by it, and a store takes long to fail.
+        // The spare learns first, since a publication during an outage goes by it, and a store takes long to fail.
         let alone = self.issuer.without_store();
         let _ = adopt(&alone);
         adopt(&self.issuer).inspect_err(|_| drop(alone.finish()))?;

@@ -1,8 +1,11 @@
 //! The history of one class: a set of signed decisions that only grows, and what follows from it. Nothing here does I/O.
 //!
-//! The directory, the bucket and each machine's floor hold replicas, which [merge](History::merge) by union. The class
+//! The directory, the bucket and each machine's spare hold replicas, which [merge](History::merge) by union. The class
 //! is a multi-value register: it holds the decisions that no other replaces. If there are several, they are in
 //! conflict, and [`History::outcome`] says which wins.
+//!
+//! A [`Mark`] is what the history keeps of one release. Old marks are dropped, which leaves a *gap* in the ancestry. A
+//! decision below a gap is taken for an ancestor, so the gap *hides* it, unless it is known to be a *stray*.
 
 mod blind_spots;
 mod graph;
@@ -39,6 +42,7 @@ pub type Trusts<'a> = &'a dyn Fn(&Mark) -> bool;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct History {
+    /// Each known release, and how the issuer came to know it.
     pub marks: BTreeMap<Mark, Source>,
     /// The decisions whose defeat the operator has accepted.
     pub accepted: BTreeSet<DecisionId>,
@@ -73,7 +77,7 @@ impl History {
         self.marks.entry(mark).and_modify(|known| *known = source.min(*known)).or_insert(source);
     }
 
-    /// The union.
+    /// Adds all that `other` has. The order of merges does not matter.
     pub fn merge(&mut self, other: &Self) {
         other.marks.iter().for_each(|(mark, source)| self.add(mark.clone(), *source));
         self.accepted.extend(&other.accepted);

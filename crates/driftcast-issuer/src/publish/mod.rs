@@ -138,7 +138,7 @@ struct Draft {
     files: Files,
 }
 
-/// However late the replicas are read, their dates show what they held when the command `began`.
+/// Notes what the class held when the command `began`. However late the replicas are read, their dates show that.
 pub(crate) fn begin(machine: &Machine, class: &ClassName, began: Moment) -> Result<Start> {
     let cached = machine.stores.shared().map(|_| machine.cached()).transpose()?;
     let (state, stored) = machine.first_read()?;
@@ -173,7 +173,7 @@ pub(crate) fn decide(
     let past = machine.surely_past(now);
     let seen = start.evidence.seen(machine, decision.urgent)?;
     let mut attester = Attester::new(machine, decision.urgent);
-    let publication = machine.transact_with_floor(|state| {
+    let publication = machine.transact_with_spare(|state| {
         if let Some(Draft { publication, .. }) = &draft
             && state.history(class).marks.contains_key(&Mark::from(&*publication.release))
         {
@@ -343,7 +343,8 @@ fn admit(machine: &Machine, ledger: &Ledger, class: &ClassName) -> Result<Public
     Ok(key)
 }
 
-/// It is dated `now`, and its version is no lower than that of the time `past`.
+/// Works out the next release from the state. It is dated `now`, and its version is no lower than that of the time
+/// `past`.
 fn basis(
     machine: &Machine,
     ledger: &Ledger,

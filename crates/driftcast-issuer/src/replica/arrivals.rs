@@ -3,7 +3,7 @@
 //! A shared store's [`Arrivals`] are in its head, by its own clock. That clock is known only roughly, so a writer waits
 //! until its commit is surely in the past. It may also step, so the head has a second date by each writer's wall clock.
 //!
-//! The machine's own are in a file beside the floor, by the time since boot. That file is never synced, since all that
+//! The machine's own are in a file beside the spare, by the time since boot. That file is never synced, since all that
 //! outlives a boot was there before any command of the next.
 
 use std::collections::BTreeMap;
@@ -53,7 +53,7 @@ fn read(machine: &Machine) -> Option<File> {
     )
 }
 
-/// The caller holds the directory's lock. Where this fails, so does the floor, which is reported.
+/// The caller holds the directory's lock. Where this fails, so does the spare, which is reported.
 fn update(machine: &Machine, change: impl FnOnce(&mut File)) {
     let Some(old) = read(machine) else { return };
     let (mut new, path) = (old.clone(), machine.paths.arrivals());
@@ -86,7 +86,7 @@ fn by_both_clocks(state: &mut State, store_us: u64, change: impl Fn(&mut ByClass
     (state.arrivals, state.wall_arrivals) = (by_store, by_wall);
 }
 
-/// Comes before `next` replaces `held` in the directory or the floor. The caller holds the directory's lock.
+/// Comes before `next` replaces `held` in the directory or the spare. The caller holds the directory's lock.
 pub(crate) fn announce_here(machine: &Machine, held: &State, next: &State) {
     update(machine, |file| announce(&mut file.classes, held, next));
 }

@@ -1,4 +1,5 @@
-//! Reads the catalog, floor and log of format 1 into a [`State`], by way of format 2. Its payload files stay where they are.
+//! Reads the catalog, spare and log of format 1 into a [`State`], by way of format 2. Its payload files stay where they
+//! are.
 
 use std::collections::BTreeMap;
 
@@ -24,7 +25,7 @@ struct Catalog {
 }
 
 #[derive(Default, Deserialize)]
-struct Floor {
+struct Spare {
     roots: Vec<Statement>,
     is_complete: bool,
     heartbeat: Version,
@@ -76,23 +77,23 @@ impl From<Line> for Record {
     }
 }
 
-/// The roots in a floor of format 1.
-pub(crate) fn floor_roots(paths: &Paths, body: &Bytes) -> Result<Vec<Signed>> {
-    Ok(sealed::decode::<Floor>(body, &paths.floor)?.roots.into_iter().map(Signed).collect())
+/// The roots in a spare of format 1.
+pub(crate) fn spare_roots(paths: &Paths, body: &Bytes) -> Result<Vec<Signed>> {
+    Ok(sealed::decode::<Spare>(body, &paths.floor)?.roots.into_iter().map(Signed).collect())
 }
 
-/// `catalog` and `floor` are the bodies of those files, where they are intact.
-pub(crate) fn migrate(disk: &dyn Disk, paths: &Paths, catalog: Option<&Bytes>, floor: Option<&Bytes>) -> Result<State> {
+/// `catalog` and `spare` are the bodies of those files, where they are intact.
+pub(crate) fn migrate(disk: &dyn Disk, paths: &Paths, catalog: Option<&Bytes>, spare: Option<&Bytes>) -> Result<State> {
     // A directory with a key of a newer format is refused before anything in it changes.
-    let (keyring, has_floor) = (Keyring::load(disk, &paths.keys())?, floor.is_some());
+    let (keyring, has_spare) = (Keyring::load(disk, &paths.keys())?, spare.is_some());
     let catalog: Catalog = catalog.map_or(Ok(Catalog::default()), |body| sealed::decode(body, &paths.catalog()))?;
-    let floor: Floor = floor.map_or(Ok(Floor::default()), |body| sealed::decode(body, &paths.floor))?;
+    let spare: Spare = spare.map_or(Ok(Spare::default()), |body| sealed::decode(body, &paths.floor))?;
     let mut chain = State::default();
-    for roots in [catalog.roots, floor.roots] {
+    for roots in [catalog.roots, spare.roots] {
         let roots: Vec<_> = roots.into_iter().map(Signed).collect();
         chain.extend_roots(&roots).ok_or_else(|| IssuerError::OtherFleet(paths.floor.clone()))?;
     }
-    let mut state = format2::State { heartbeat: floor.heartbeat, roots: chain.roots, ..Default::default() };
+    let mut state = format2::State { heartbeat: spare.heartbeat, roots: chain.roots, ..Default::default() };
     let path = paths.dir.join("log.jsonl");
     for line in disk.read_if_present(&path).at(&path)?.unwrap_or_default().split(|byte| *byte == b'\n') {
         if let Some(line) = Summed::<Line>::parse(line, &path)?.and_then(Summed::intact) {
@@ -104,15 +105,15 @@ pub(crate) fn migrate(disk: &dyn Disk, paths: &Paths, catalog: Option<&Bytes>, f
     }
 
     let (trust, mut newest) = (Trust::from_roots(statements(&state.roots))?, BTreeMap::new());
-    // A floor that is not complete was made after a loss, and lists only the classes that were published since.
-    let (era, mut is_floor_old) = (u64::from(has_floor && !floor.is_complete), false);
+    // A spare that is not complete was made after a loss, and lists only the classes that were published since.
+    let (era, mut is_spare_old) = (u64::from(has_spare && !spare.is_complete), false);
     for (statement, _, line) in catalog.entries {
         let release = trust.verify_release(&statement)?;
-        let (version, marks) = (release.version, floor.classes.get(&release.class).copied().unwrap_or_default());
+        let (version, marks) = (release.version, spare.classes.get(&release.class).copied().unwrap_or_default());
         // A change that was cut short after its commit counts as made.
         let is_unmarked =
-            (marks.is_pending && marks.spent == version) || (marks.spent < version && version == floor.rotation);
-        is_floor_old |= version > marks.spent && !is_unmarked;
+            (marks.is_pending && marks.spent == version) || (marks.spent < version && version == spare.rotation);
+        is_spare_old |= version > marks.spent && !is_unmarked;
         let era = (is_unmarked || marks.published.is_some()).then_some(era);
         let files = shelf::names_of(&release).map(|name| (name, FORMAT_1_NUMBER)).collect();
         newest.insert(release.class.clone(), version);
@@ -121,7 +122,7 @@ pub(crate) fn migrate(disk: &dyn Disk, paths: &Paths, catalog: Option<&Bytes>, f
     }
     let mut held = trust.root().release_keys.iter().filter(|listed| keyring.get(listed.key).is_some()).peekable();
     let is_delegate = held.peek().is_some() && held.all(|listed| listed.is_delegated());
-    for (class, marks) in &floor.classes {
+    for (class, marks) in &spare.classes {
         let is_anothers = is_delegate || super::ledger::is_delegated(trust.root(), class);
         let heard_from = if is_anothers { Source::Colleague } else { Source::Stranger };
         for (known, source) in [(marks.published, Source::Forgotten), (marks.heard, heard_from)] {
@@ -134,7 +135,7 @@ pub(crate) fn migrate(disk: &dyn Disk, paths: &Paths, catalog: Option<&Bytes>, f
             }
         }
     }
-    let is_restored = !has_floor || is_floor_old;
+    let is_restored = !has_spare || is_spare_old;
     state.memory.era = era + u64::from(is_restored);
     state.memory.doubt = if is_restored { "open" } else { "none" }.into();
     Ok(state.into())

@@ -59,8 +59,8 @@ pub(crate) fn learn_from_fleet(
         }
         let is_news = !history.knows(&mark);
         let is_above_all = history.marks.last_key_value().is_some_and(|(it, _)| it.rank.version < release.version);
-        // A floor of format 1 records only the version of what it has signed.
-        let is_in_floor = history
+        // A spare of format 1 records only the version of what it has signed.
+        let is_in_spare = history
             .marks
             .iter()
             .any(|(it, source)| it.is_hashless() && it.rank.version == release.version && *source == Source::Forgotten);
@@ -69,7 +69,7 @@ pub(crate) fn learn_from_fleet(
             // A delegate cannot tell a revocation from a rotation, and a replaced key must not take its class from it.
             None if !is_upheld && is_above_all && is_delegates_log(state, trust, &keyring) => continue,
             None => Source::Colleague,
-            Some(_) if is_in_floor => Source::Forgotten,
+            Some(_) if is_in_spare => Source::Forgotten,
             Some(key) if known != Some(Source::Stranger) && may_be_forgotten(state, release, key) => Source::Forgotten,
             Some(key) => {
                 // Also if later decisions hide it, since the key is stolen all the same.

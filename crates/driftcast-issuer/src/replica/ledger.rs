@@ -26,7 +26,7 @@ pub enum Standing {
     Overtaken,
     /// The issuer was restored, rebuilt or copied since it last published the class, so a later release may exist.
     Unknown,
-    /// It is signed, but is not sent until the floor can record it: the disk is full or failing.
+    /// It is signed, but is not sent until the spare can record it: the disk is full or failing.
     Unsent,
     /// A later root has replaced the key that signed it, so devices with that root refuse it.
     Retired,
@@ -36,7 +36,7 @@ pub(crate) struct Ledger {
     pub state: State,
     pub trust: Trust,
     pub classes: BTreeMap<ClassName, Verdict>,
-    /// The newest versions that the floor has no room for. The rest of the ledger is without them.
+    /// The newest versions that the spare has no room for. The rest of the ledger is without them.
     pub unsent: BTreeMap<ClassName, Version>,
 }
 

@@ -158,7 +158,7 @@ pub(crate) fn page_hash(page: &str, lines: &[LineHash]) -> LineHash {
     Hex(hash::cut(&[b"driftcast page\0", &encoding::encode(&(page, lines))]))
 }
 
-/// An earlier program drops every field that it does not know, whenever it writes the catalog, a floor or a page. It
+/// An earlier program drops every field that it does not know, whenever it writes the catalog, a spare or a page. It
 /// keeps the machine's name as it is, so an attestation and its statement are stored behind that.
 #[derive(Serialize, Deserialize)]
 struct Stored {

@@ -17,7 +17,7 @@ use super::stores::{Stores, WANTED};
 use crate::store::Store;
 use crate::{Result, files};
 
-/// The state keeps at least this many records, so that the floor has them too.
+/// The state keeps at least this many records, so that the spare has them too.
 const KEPT_RECORDS: usize = 64;
 const PAGE_RECORDS: usize = 64;
 /// The folder of the pages, in every replica.
@@ -140,9 +140,9 @@ impl Log {
         let shared = stores.shared().filter(|_| !self.pages.is_empty());
         let (listed, mut lost) = (shared.map(|shared| shared.list(PAGES)).transpose()?.unwrap_or_default(), 0);
         stores
-            .answer_requests(&listed, |name| copy_in(&stores.floor, name).or_else(|| copy_in(&stores.local, name)))?;
+            .answer_requests(&listed, |name| copy_in(&stores.spare, name).or_else(|| copy_in(&stores.local, name)))?;
         for name in self.page_names() {
-            let copies = [&stores.local, &stores.floor].map(|store| (store, copy_in(store, &name)));
+            let copies = [&stores.local, &stores.spare].map(|store| (store, copy_in(store, &name)));
             let Some(page) = copies.iter().find_map(|(_, copy)| copy.clone()) else {
                 let is_asked_for = listed.contains(&format!("{name}{WANTED}"));
                 lost +=
@@ -198,7 +198,7 @@ fn read_page(stores: &Stores, hash: &str) -> Result<Option<Vec<Line>>> {
 
 fn fetch_page(stores: &Stores, hash: &str) -> Result<Option<Bytes>> {
     let name = page_name(hash);
-    copy_in(&stores.floor, &name).map_or_else(|| stores.fetch(&name, is_intact), |page| Ok(Some(page)))
+    copy_in(&stores.spare, &name).map_or_else(|| stores.fetch(&name, is_intact), |page| Ok(Some(page)))
 }
 
 fn lines_of(page: &Bytes) -> Option<Vec<Line>> {

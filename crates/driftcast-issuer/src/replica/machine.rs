@@ -1,9 +1,9 @@
 //! One of the issuer's machines, and how it reads and changes the state: optimistic transactions over the store's head.
 //!
-//! A change reads the head, merges this machine's floor into it, and swaps the result in; if another writer came
-//! first, it starts again. The floor is written after the swap. With a directory as the store, nothing is acknowledged
-//! or sent before that, since only the floor would outlive a restored backup, so its files get their room first. A
-//! machine that is cut off from its shared store swaps its floor instead.
+//! A change reads the head, merges this machine's spare into it, and swaps the result in; if another writer came first,
+//! it starts again. The spare is written after the swap. With a directory as the store, nothing is acknowledged or sent
+//! before that, since only the spare would outlive a restored backup, so its files get their room first. A machine that
+//! is cut off from its shared store swaps its spare instead.
 
 use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::path::{Path, PathBuf};
@@ -19,7 +19,7 @@ use super::shelf::Shelf;
 use super::state::{State, statements};
 use super::stores::Stores;
 use super::turn::Turn;
-use super::{arrivals, floor, format1, format2, hearing, log, trust_file, upkeep};
+use super::{arrivals, format1, format2, hearing, log, spare, trust_file, upkeep};
 use crate::clock::Moment;
 use crate::error::At;
 use crate::files::{self, Found};
@@ -56,12 +56,14 @@ pub(crate) struct Machine {
 struct Reading {
     state: State,
     head: Option<Head>,
+    /// What the store held.
     stored: Option<State>,
+    /// What the spare held.
     kept: Option<State>,
-    /// Whether the floor is the file that this machine wrote.
-    is_floor_sound: bool,
+    /// Whether the spare is the file that this machine wrote.
+    is_spare_sound: bool,
     /// Whether both of its copies are also up to date in every other respect.
-    is_floor_whole: bool,
+    is_spare_whole: bool,
     /// Whether it was read from files of format 1.
     is_migrated: bool,
 }
@@ -70,11 +72,11 @@ struct Reading {
 enum Write {
     /// Another writer came first.
     Lost,
-    /// The floor could not take it, and nothing was changed.
+    /// The spare could not take it, and nothing was changed.
     Refused(IssuerError),
     /// The store has it.
     Stored,
-    /// The floor has it, and so has the store unless the machine is cut off.
+    /// The spare has it, and so has the store unless the machine is cut off.
     Recorded,
 }
 
@@ -89,9 +91,9 @@ impl Machine {
         self.commit(false, change)
     }
 
-    /// As [`Self::transact`], for a change that must outlive a restore of a shared store, so that a full floor refuses it.
-    /// A runner need not be able to keep a floor at all.
-    pub fn transact_with_floor<T>(&self, change: impl FnMut(&mut State) -> Result<T>) -> Result<T> {
+    /// As [`Self::transact`], for a change that must outlive a restore of a shared store, so that a full spare refuses
+    /// it. A runner need not be able to keep a spare at all.
+    pub fn transact_with_spare<T>(&self, change: impl FnMut(&mut State) -> Result<T>) -> Result<T> {
         self.commit(true, change)
     }
 
@@ -111,17 +113,17 @@ impl Machine {
                 && !has_written
                 && self.stores.shared().is_some()
                 && state != reading.state
-                && let Some(error) = self.check_floor(&state).err().filter(is_full_disk)
+                && let Some(error) = self.check_spare(&state).err().filter(is_full_disk)
             {
                 return Err(error);
             }
             has_written |= state != reading.state;
-            let is_recorded = |state: &State| reading.is_floor_sound && reading.kept.as_ref() == Some(state);
+            let is_recorded = |state: &State| reading.is_spare_sound && reading.kept.as_ref() == Some(state);
             match self.write(&reading, &mut state, &mut turn) {
                 Ok(Write::Recorded) => return Ok(outcome),
                 Ok(Write::Stored) => {}
                 Ok(Write::Lost) => continue,
-                // A directory that has no room for what its floor already holds loses nothing.
+                // A directory that has no room for what its spare already holds loses nothing.
                 Ok(Write::Refused(_)) | Err(_) if self.stores.shared().is_none() && is_recorded(&state) => {}
                 Ok(Write::Refused(error)) => return Err(error),
                 Err(IssuerError::Unavailable { .. }) if failed_writes + 1 < MAX_FAILED_WRITES => {
@@ -131,7 +133,7 @@ impl Machine {
                 Err(error @ IssuerError::NoConditionalWrites(_)) => return Err(error),
                 Err(error) => return Err(unfinished(error, has_written)),
             }
-            let is_recorded = self.stores.is_cut_off || (reading.is_floor_whole && is_recorded(&state));
+            let is_recorded = self.stores.is_cut_off || (reading.is_spare_whole && is_recorded(&state));
             return match if is_recorded { Ok(()) } else { self.record(&state) } {
                 Err(error) if self.stores.shared().is_none() || (needs_room && is_full_disk(&error)) => {
                     Err(unfinished(error, has_written))
@@ -142,7 +144,7 @@ impl Machine {
         Err(IssuerError::Unavailable { address: self.stores.main().address(), cause: "it refuses every write".into() })
     }
 
-    /// As [`Self::transact`], for a change that saves no other file. The floor alone is a full record of that, so a
+    /// As [`Self::transact`], for a change that saves no other file. The spare alone is a full record of that, so a
     /// directory that has no room does not stop it.
     pub fn note<T>(&self, mut change: impl FnMut(&mut State) -> Result<T>) -> Result<T> {
         let mut changed = None;
@@ -183,10 +185,10 @@ impl Machine {
             Err(IssuerError::Io { .. }) => {}
             ledger => return ledger,
         }
-        let Reading { state, kept, is_floor_sound, .. } = self.gather()?;
-        let is_last_resort = |floor: &State| is_floor_sound && self.stores.remote.is_none() && !floor.roots.is_empty();
-        let Some(floor) = kept.filter(is_last_resort) else { return self.verify(state) };
-        let (whole, kept) = (self.verify(state.clone())?, self.verify(State { log: state.log, ..floor })?);
+        let Reading { state, kept, is_spare_sound, .. } = self.gather()?;
+        let is_last_resort = |spare: &State| is_spare_sound && self.stores.remote.is_none() && !spare.roots.is_empty();
+        let Some(spare) = kept.filter(is_last_resort) else { return self.verify(state) };
+        let (whole, kept) = (self.verify(state.clone())?, self.verify(State { log: state.log, ..spare })?);
         let own = whole.classes.keys().filter_map(|class| Some((class, whole.own(class)?)));
         let unsent = own.filter(|(class, own)| kept.own(class) != Some(own));
         Ok(Ledger { unsent: unsent.map(|(class, (_, own))| (class.clone(), own.version)).collect(), ..kept })
@@ -197,7 +199,7 @@ impl Machine {
         Self { only_looks: true, ..self.clone() }.read()
     }
 
-    /// The state, and what a shared store has of it. The floor learns of it, and nothing else changes.
+    /// The state, and what a shared store has of it. The spare learns of it, and nothing else changes.
     pub fn first_read(&self) -> Result<(State, Option<State>)> {
         let reading = self.gather()?;
         if self.stores.shared().is_some() && reading.kept.as_ref() != Some(&reading.state) {
@@ -207,7 +209,8 @@ impl Machine {
         Ok((reading.state, self.stores.shared().and(reading.stored)))
     }
 
-    /// A time that has surely come, by a shared store's clock, as far as this machine's can be behind that from `now`.
+    /// A time that has surely come, by a shared store's clock. It is at most [`MAX_SKEW_CS`] after `now`, since the
+    /// store would refuse a machine that was further behind.
     pub fn surely_past(&self, now: Timestamp) -> Option<Timestamp> {
         let earliest_us = self.stores.shared()?.clock()?.at(Moment::now()).earliest_us;
         Some(Timestamp::from_unix_ms((earliest_us / 1000) as i64).min(Timestamp(now.0 + MAX_SKEW_CS)))
@@ -227,7 +230,8 @@ impl Machine {
         }
     }
 
-    /// A machine without a name is only being set up.
+    /// Gives this machine a [lane](Lane) of versions in the shared store. A machine without a name is only being set
+    /// up, and gets none.
     pub fn claim_lane(&self, state: &mut State) {
         if self.name.is_some() && self.stores.shared().is_some() {
             state.lanes.claim(self.id());
@@ -239,7 +243,8 @@ impl Machine {
         self.stores.remote.is_some() && !state.lanes.holders().eq([self.id()])
     }
 
-    /// Containers may have one name, and cloned machines one directory.
+    /// Tells this machine from others by its name and its directory's identity. Neither is enough alone, since
+    /// containers may share a name, and cloned machines a directory.
     fn id(&self) -> MachineId {
         let directory = self.disk.identity(&self.paths.dir).ok().flatten();
         let hash = sha256(self.name.iter().chain(&directory).cloned().collect::<String>().as_bytes());
@@ -263,11 +268,12 @@ impl Machine {
         Ok(Trust::from_roots(statements(&state.roots))?)
     }
 
-    /// As [`Self::gather`], with the floor's files under names that no sweep of the shared store can be about to remove.
+    /// As [`Self::gather`], with the spare's files under names that no sweep of the shared store can be about to
+    /// remove.
     fn gather_to_write(&self) -> Result<Reading> {
         let mut reading = self.gather()?;
         if reading.is_migrated {
-            // The floor is upgraded first, since a new catalog beside an old floor would pass for a restore.
+            // The spare is upgraded first, since a new catalog beside an old spare would pass for a restore.
             self.record(&reading.state)?;
             reading = self.gather()?;
         }
@@ -277,11 +283,11 @@ impl Machine {
         Ok(reading)
     }
 
-    /// Reads the floor before the store, so a floor that is ahead shows a store that was set back, and not a race.
+    /// Reads the spare before the store, so a spare that is ahead shows a store that was set back, and not a race.
     fn gather(&self) -> Result<Reading> {
         let (disk, paths, stores) = (&*self.disk, &self.paths, &self.stores);
         let lock = self.lock()?;
-        let (floor, handed_out) = (floor::read(disk, paths)?, disk.read_if_present(&paths.trust()).at(paths.trust())?);
+        let (spare, handed_out) = (spare::read(disk, paths)?, disk.read_if_present(&paths.trust()).at(paths.trust())?);
         let _lock = stores.shared().is_none().then_some(lock);
         let head = if stores.is_cut_off { None } else { stores.main().head()? };
         let stored = read_head(head.as_ref(), stores.main())?;
@@ -289,9 +295,9 @@ impl Machine {
             return Err(IssuerError::Moved(address.clone()));
         }
 
-        let is_floor_lost = matches!(floor.state, Found::Nothing);
-        let is_floor_sound = matches!(floor.state, Found::Intact(_)) && !floor.is_copy;
-        let (stored, kept, is_migrated) = match (stored, floor.state) {
+        let is_spare_lost = matches!(spare.state, Found::Nothing);
+        let is_spare_sound = matches!(spare.state, Found::Intact(_)) && !spare.is_copy;
+        let (stored, kept, is_migrated) = match (stored, spare.state) {
             (Found::Intact(stored), kept) => (Some(stored), kept.intact(), false),
             _ if stores.shared().is_some() => return Err(IssuerError::NoState(stores.main().address())),
             (_, Found::Intact(kept)) => (None, Some(kept), false),
@@ -310,25 +316,25 @@ impl Machine {
         if let Some(file) = trust_file::parse(handed_out, paths)? {
             hearing::learn_from_file(&mut state, &file, &|| self.keyring(), paths)?;
         }
-        // Only a floor can show that a shared store was set back, and one that is lost may have done so. So may the
-        // original of a copy. A machine that confirms nothing, such as a runner, need not keep its floor.
+        // Only a spare can show that a shared store was set back, and one that is lost may have done so. So may the
+        // original of a copy. A machine that confirms nothing, such as a runner, need not keep its spare.
         let is_restored = match &stores.remote {
             Some(_) => {
-                ((is_floor_lost || floor.is_copy) && self.may_sign_heartbeats(&state)?)
+                ((is_spare_lost || spare.is_copy) && self.may_sign_heartbeats(&state)?)
                     || kept.as_ref().zip(stored.as_ref()).is_some_and(|(kept, stored)| kept.is_ahead_of(stored))
             }
-            None => !is_floor_sound && !is_migrated,
+            None => !is_spare_sound && !is_migrated,
         };
-        if is_restored && stores.remote.is_some() && !is_floor_sound {
+        if is_restored && stores.remote.is_some() && !is_spare_sound {
             state.restores.notice_another(self.run);
         } else if is_restored {
             state.restores.notice();
         }
-        let is_floor_whole = floor.is_whole && (stores.remote.is_none() || floor.address.is_some());
-        Ok(Reading { state, head, stored, kept, is_floor_sound, is_floor_whole, is_migrated })
+        let is_spare_whole = spare.is_whole && (stores.remote.is_none() || spare.address.is_some());
+        Ok(Reading { state, head, stored, kept, is_spare_sound, is_spare_whole, is_migrated })
     }
 
-    /// Without a root there is no telling which key is the heartbeat's.
+    /// Whether this machine has the heartbeat key. Without a root there is no telling which key that is, so it may.
     fn may_sign_heartbeats(&self, state: &State) -> Result<bool> {
         Ok(state.roots.is_empty() || self.keyring()?.get(self.trust_of(state)?.root().heartbeat_key).is_some())
     }
@@ -337,9 +343,9 @@ impl Machine {
     fn write(&self, reading: &Reading, state: &mut State, turn: &mut Option<Turn>) -> Result<Write> {
         if self.stores.is_cut_off {
             let _lock = self.lock()?;
-            let is_unchanged = floor::read(&*self.disk, &self.paths)?.state.intact() == reading.kept;
+            let is_unchanged = spare::read(&*self.disk, &self.paths)?.state.intact() == reading.kept;
             if is_unchanged && reading.kept.as_ref() != Some(state) {
-                self.write_floor(&reading.state, state, self.shared_address())?;
+                self.write_spare(&reading.state, state, self.shared_address())?;
             }
             return Ok(if is_unchanged { Write::Recorded } else { Write::Lost });
         }
@@ -375,15 +381,15 @@ impl Machine {
         Ok(if is_written { Write::Stored } else { Write::Lost })
     }
 
-    /// Swaps `next` into the directory and the floor. Once the head has it, the change cannot be refused any more, so
+    /// Swaps `next` into the directory and the spare. Once the head has it, the change cannot be refused any more, so
     /// all that needs room comes first.
     fn write_here(&self, reading: &Reading, next: &State) -> Result<Write> {
         let _lock = self.lock()?;
         if self.stores.local.head()? != reading.head {
             return Ok(Write::Lost);
         }
-        let drafted = self.next_floor(next).and_then(|(_, merged, address)| {
-            Ok((floor::Draft::save(&*self.disk, &self.paths, &merged, address)?, merged))
+        let drafted = self.next_spare(next).and_then(|(_, merged, address)| {
+            Ok((spare::Draft::save(&*self.disk, &self.paths, &merged, address)?, merged))
         });
         let (draft, merged) = match drafted {
             Ok(drafted) => drafted,
@@ -411,36 +417,37 @@ impl Machine {
         cache.upload(store, known.log.page_names().filter(|page| !pages.contains(page)), |_, page| log::is_intact(page))
     }
 
-    /// Fails if the floor has no room for `state`. The room cannot be held, since that takes the lock.
-    fn check_floor(&self, state: &State) -> Result<()> {
+    /// Fails if the spare has no room for `state`. The room cannot be held, since that takes the lock.
+    fn check_spare(&self, state: &State) -> Result<()> {
         let _lock = self.lock()?;
-        floor::Draft::save(&*self.disk, &self.paths, state, self.shared_address()).map(drop)
+        spare::Draft::save(&*self.disk, &self.paths, state, self.shared_address()).map(drop)
     }
 
-    /// Brings the floor up to `state`.
+    /// Brings the spare up to `state`.
     pub fn record(&self, state: &State) -> Result<()> {
         let _lock = self.lock()?;
-        let (kept, merged, address) = self.next_floor(state)?;
+        let (kept, merged, address) = self.next_spare(state)?;
         // A directory has had all of it already.
-        self.write_floor(if self.stores.remote.is_some() { &kept } else { &merged }, &merged, address)
+        self.write_spare(if self.stores.remote.is_some() { &kept } else { &merged }, &merged, address)
     }
 
-    /// What the floor holds, that merged with `state`, and the address to keep. The caller holds the directory's lock.
-    fn next_floor(&self, state: &State) -> Result<(State, State, Option<String>)> {
-        let floor = floor::read(&*self.disk, &self.paths)?;
-        let kept = floor.state.intact();
+    /// What the spare holds, that merged with `state`, and the address to keep. The caller holds the directory's lock.
+    fn next_spare(&self, state: &State) -> Result<(State, State, Option<String>)> {
+        let spare = spare::read(&*self.disk, &self.paths)?;
+        let kept = spare.state.intact();
         let mut merged = match kept.clone() {
             Some(kept) => state.clone().merge(kept, &self.stores.without_shared()).ok_or_else(|| self.other_fleet())?,
             None => state.clone(),
         };
         merged.drop_forgeries();
-        Ok((kept.unwrap_or_default(), merged, floor.address.or(self.shared_address())))
+        Ok((kept.unwrap_or_default(), merged, spare.address.or(self.shared_address())))
     }
 
-    /// The machine has `held` that much before. The caller holds the directory's lock.
-    fn write_floor(&self, held: &State, state: &State, address: Option<String>) -> Result<()> {
+    /// Writes `state` to the spare. `held` is what the machine had before, so that only new decisions count as arriving
+    /// now. The caller holds the directory's lock.
+    fn write_spare(&self, held: &State, state: &State, address: Option<String>) -> Result<()> {
         arrivals::announce_here(self, held, state);
-        floor::write(&*self.disk, &self.paths, state, address)?;
+        spare::write(&*self.disk, &self.paths, state, address)?;
         arrivals::date_here(self, state);
         Ok(())
     }
@@ -453,7 +460,7 @@ impl Machine {
         trust_file::update(&*self.disk, &self.paths, ledger)
     }
 
-    /// Guards the floor, the trust file and a directory's head. It is never held while a shared store is asked.
+    /// Guards the spare, the trust file and a directory's head. It is never held while a shared store is asked.
     pub fn lock(&self) -> Result<Lock> {
         lock::take(&*self.disk, &self.paths.dir)
     }

@@ -9,7 +9,7 @@ use std::hash::{BuildHasher, RandomState};
 use driftcast_format::ClassName;
 use serde::{Deserialize, Serialize};
 
-/// A floor that cannot be written is found lost at every read.
+/// A spare that cannot be written is found lost at every read.
 const MAX_UNANSWERED: usize = 8;
 
 type Ids = BTreeSet<u64>;

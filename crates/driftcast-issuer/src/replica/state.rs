@@ -1,4 +1,4 @@
-//! The issuer's public state: what the store's head holds, and what each machine's floor keeps a replica of.
+//! The issuer's public state: what the store's head holds, and what each machine's spare keeps a replica of.
 //!
 //! Every part only grows, so any two replicas [merge](State::merge) without losing anything.
 
@@ -23,7 +23,7 @@ pub(crate) type Files = BTreeMap<String, u64>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct State {
-    /// Rises with every write to the store, so a floor with a higher one shows that the store was set back.
+    /// Rises with every write to the store, so a spare with a higher one shows that the store was set back.
     pub generation: u64,
     /// The fleet's smallest frame, for machines that join.
     pub mtu: usize,
@@ -157,7 +157,7 @@ impl State {
         merged.restores.merge(other.restores);
         let (own_log, other_log) = (merged.log.clone(), std::mem::take(&mut other.log));
         let unread = merged.log.merge(other_log.clone(), stores);
-        // The store has answered the floor's other questions, or has them still.
+        // The store has answered the spare's other questions, or has them still.
         other.unchecked.retain(|it| !is_ahead && is_unlogged(&it.class, &it.mark, &own_log, &merged.log));
         other.unchecked.iter_mut().for_each(|it| it.pages.extend(unread.clone()));
         for (name, mut class) in other.classes {

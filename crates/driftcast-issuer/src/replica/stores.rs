@@ -14,8 +14,8 @@ pub(crate) const WANTED: &str = ".wanted";
 #[derive(Clone)]
 pub(crate) struct Stores {
     pub local: Directory,
-    /// The floor's directory, which has a copy of the log's pages.
-    pub floor: Directory,
+    /// The spare's directory, which has a copy of the log's pages.
+    pub spare: Directory,
     pub remote: Option<Arc<dyn Store>>,
     /// Whether to leave `remote` alone.
     pub is_cut_off: bool,
@@ -84,10 +84,10 @@ impl Stores {
         }
     }
 
-    /// Saves a page of the log. The floor has it too if there is room, so that it outlives a restored directory.
+    /// Saves a page of the log. The spare has it too if there is room, so that it outlives a restored directory.
     pub fn save_page(&self, page: (String, Bytes)) -> Result<()> {
         let page = [page];
-        self.save(&page, &[]).inspect(|()| drop(self.floor.put(&page)))
+        self.save(&page, &[]).inspect(|()| drop(self.spare.put(&page)))
     }
 
     /// Copies to `store` those of the files that the directory has intact.

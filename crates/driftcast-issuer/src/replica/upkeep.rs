@@ -36,7 +36,8 @@ fn sweep(store: &dyn Store, state: &State, class: &ClassName, shelves: &[Shelf<'
     store.remove(&garbage).map(|()| kept)
 }
 
-/// Removes the classes' garbage from the directory. It goes by the floor, where a publication without the store commits.
+/// Removes the classes' garbage from the directory. It goes by the spare, where a publication without the store
+/// commits.
 pub(crate) fn sweep_local(machine: &Machine, classes: &[&ClassName]) -> Result<()> {
     let (stores, Ledger { state, trust, .. }) = (&machine.stores, &machine.verify(machine.cached()?)?);
     let sweep = |class: &&ClassName| sweep(&stores.local, state, class, &Shelf::all(stores, trust, state, class)?);

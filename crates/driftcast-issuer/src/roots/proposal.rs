@@ -60,7 +60,7 @@ impl Proposal {
 
     /// Reads a file that [`Self::write`] wrote.
     pub fn read(disk: &dyn Disk, path: &Path) -> Result<Self> {
-        // The operator names this file, and may have named a catalog or a floor.
+        // The operator names this file, and may have named a catalog or a spare.
         let proposal = match sealed::unseal(&disk.read(path).at(path)?) {
             Some((PLAIN_FORMAT | BINDING_FORMAT | FIELDS_FORMAT, body)) => Self::parse(&body),
             Some((format, body)) if !body.starts_with(b"{") => {

@@ -45,7 +45,7 @@ pub struct Rotation {
     /// For a revocation, the classes that were only repeated, since another machine may have published them without the
     /// shared store. A device keeps any later release of the old keys until the operator decides.
     pub only_repeated: Vec<ClassName>,
-    /// Why the floor has no record of it. Until it has, a restore of the shared store would lose what was signed.
+    /// Why the spare has no record of it. Until it has, a restore of the shared store would lose what was signed.
     pub unrecorded: Option<String>,
 }
 
@@ -179,7 +179,7 @@ pub(crate) fn accept(machine: &Machine, proposal: &Proposal, unheard: bool) -> R
         Ok(made.insert(describe(machine.verify(state.clone())?, candidates, resigned, kept, &taken_back)).clone())
     })?;
     let finished = machine.ledger().and_then(|ledger| {
-        // A full floor must not stop the revocation of a stolen key, so the commit went on without it.
+        // A full spare must not stop the revocation of a stolen key, so the commit went on without it.
         if machine.stores.shared().is_some() {
             rotation.unrecorded = machine.record(&ledger.state).err().map(|error| error.to_string());
         }

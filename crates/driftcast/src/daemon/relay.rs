@@ -36,7 +36,7 @@ pub type Request = Box<dyn FnOnce(&mut Relay, Now) + Send>;
 pub struct Relay {
     pub node: Node,
     pub subscribers: Vec<Sender<Arc<Event>>>,
-    /// Told, by being dropped, when the node next has no jobs.
+    /// These are dropped when the node next has no jobs, which wakes whoever waits on them.
     pub awaiting_idle: Vec<Sender<()>>,
     pub refused_reload: Option<String>,
     links: Vec<Link>,
@@ -208,7 +208,8 @@ impl Relay {
         self.node.coverage(now, &link::claims(&self.links))
     }
 
-    /// It takes as long as the disk does.
+    /// Closes the links, and saves what is only in memory. It has no time limit for the disk, and waits only briefly
+    /// for a tree.
     fn flush(mut self) -> Result<()> {
         // Now, so that systemd hears of the stop before it misses the watchdog's messages.
         self.subscribers.clear();

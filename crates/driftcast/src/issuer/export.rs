@@ -40,8 +40,8 @@ impl ExportArgs {
     fn export(&self, issuer: &Issuer) -> Result<()> {
         let (Export { mut parcel, mut lacking }, status) = (issuer.export_with_gaps()?, issuer.status()?);
         add_delegated(issuer, &status, &mut parcel);
-        match (!super::lacks_floor(issuer)).then(|| issuer.heartbeat(now())) {
-            // A delegate has no heartbeat key, and an issuer without its floor can vouch for nothing.
+        match (!super::lacks_spare(issuer)).then(|| issuer.heartbeat(now())) {
+            // A delegate has no heartbeat key, and an issuer without its spare can vouch for nothing.
             None | Some(Err(IssuerError::NoKey { .. } | IssuerError::NothingToConfirm)) => {}
             Some(heartbeat) => parcel.statements.push(heartbeat?),
         }

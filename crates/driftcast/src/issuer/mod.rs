@@ -142,9 +142,9 @@ struct Reach {
 }
 
 impl Reach {
-    /// For a command that only reads. It must not record as a restore what may be a floor that is out of sight.
+    /// For a command that only reads. It must not record as a restore what may be a spare that is out of sight.
     fn with_reader(&self, command: impl FnOnce(&Issuer) -> Result<()>) -> Result<()> {
-        self.with_issuer(|issuer| if lacks_floor(issuer) { command(&issuer.only_looking()) } else { command(issuer) })
+        self.with_issuer(|issuer| if lacks_spare(issuer) { command(&issuer.only_looking()) } else { command(issuer) })
     }
 
     fn with_issuer(&self, command: impl FnOnce(&Issuer) -> Result<()>) -> Result<()> {
@@ -191,12 +191,12 @@ impl CustodyArgs {
     }
 }
 
-/// Whether the floor is missing or out of sight.
-fn lacks_floor(issuer: &Issuer) -> bool {
+/// Whether the spare is missing or out of sight.
+fn lacks_spare(issuer: &Issuer) -> bool {
     !crate::device::has_entries(&issuer.paths().floor)
 }
 
-/// Lets commands find the floor by any path of the issuer's directory. A full disk only delays that.
+/// Lets commands find the spare by any path of the issuer's directory. A full disk only delays that.
 fn note_home(issuer: &Issuer) {
     let dir = &issuer.paths().dir;
     if let Err(error) = driftcast_store::Paths::note_home(dir, dir) {

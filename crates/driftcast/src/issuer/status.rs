@@ -33,7 +33,7 @@ impl StatusArgs {
     }
 
     fn print(&self, issuer: &Issuer) -> Result<()> {
-        let may_write = !super::lacks_floor(issuer);
+        let may_write = !super::lacks_spare(issuer);
         // It is asked first, so that whatever it records meanwhile shows in one or the other.
         let daemon = run::ask_daemon(issuer, RELAY_PATIENCE);
         let unrecorded = daemon.filter(|daemon| daemon.unrecorded_alarm);

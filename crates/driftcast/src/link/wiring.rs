@@ -19,14 +19,15 @@ use super::{Direction, LinkSpec, PROBLEM_SEPARATOR, Transport, TransportReport};
 pub struct Accounts {
     spec: LinkSpec,
     opened: BTreeSet<LinkId>,
-    /// Those of the core links that may send.
+    /// The *outlets*: the node's links that this transport has opened, and that may send. A UDP port has one for each
+    /// peer.
     outlets: BTreeSet<LinkId>,
     /// Outlets whose place in `turns` may be out of date.
     stale: BTreeSet<LinkId>,
     turns: Turns,
     pacer: Pacer,
     budget: Option<Budget>,
-    /// Whether ordinary data, urgent data and upkeep were allowed when the outlets were last told.
+    /// Which kinds of traffic the budget [`allowed`] when the outlets were last told. A change makes them all stale.
     allowed: [bool; 5],
     /// What was last logged of each outlet.
     silences: BTreeMap<LinkId, Option<Silence>>,
@@ -268,7 +269,7 @@ impl Wiring<'_> {
         self.node.receive(self.now, from, frame)
     }
 
-    /// The same for a frame of a push, which the transport acknowledges.
+    /// [`Self::deliver`] for a frame of a push, which the transport acknowledges.
     pub fn deliver_pushed(&mut self, from: LinkId, frame: &[u8]) -> Traffic {
         self.stir(from);
         self.node.receive_pushed(self.now, from, frame)
@@ -382,6 +383,7 @@ impl Wiring<'_> {
     }
 }
 
+/// Whether anything is left for ordinary data, long payloads, urgent data, upkeep and probes.
 fn allowed(left: Allowance) -> [bool; 5] {
     let Allowance { ordinary_bytes, long_bytes, urgent_bytes, upkeep_bytes, probe_us_per_byte, .. } = left;
     [ordinary_bytes > 0, long_bytes > 0, urgent_bytes > 0, upkeep_bytes > Some(0), probe_us_per_byte.is_some()]

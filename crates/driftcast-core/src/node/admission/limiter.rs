@@ -8,9 +8,11 @@ use rustc_hash::FxHashMap;
 use crate::Uptime;
 use crate::node::{LinkId, Refusals};
 
-/// 250 checks a second: about 1% of a server's core.
+/// One check is paid for in this time. That is 250 a second, or about 1% of a server's core.
 const CHECK_US: u64 = 4000;
+/// After a rest, this many checks may be made at once.
 const BURST_CHECKS: u64 = 32;
+/// This many heads that have failed are remembered, so that a repeat of one costs no check.
 const MAX_KNOWN_BAD: usize = 1024;
 /// A head's count is forgotten when up to twice this many others have come since it last did. In a flood of 13,000 a
 /// second that takes over 4 s, which outlasts the gap between a slow beam's repeats.
@@ -20,7 +22,7 @@ const CALM_US: u64 = 60_000_000;
 /// While links are waiting, the bench has one turn in this many.
 const BENCH_TURNS: u64 = 8;
 
-/// The unpredictable end of a head's stamp.
+/// The last bytes of a head's stamp, by which tables know the head. A forger cannot choose them.
 pub type Mark = [u8; 8];
 
 /// What is wrong with a statement that has been checked.

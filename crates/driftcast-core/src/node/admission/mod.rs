@@ -72,8 +72,9 @@ impl From<StatementError> for Dropped {
 }
 
 impl Admission {
-    /// Breaks if the head is forged, or waits for its check and so may be. That ends its frame, so that a frame buys one
-    /// hash and one entry in the draw. A head that may be refused for ever although it is genuine does not.
+    /// Takes a head from a link. Returns `Break` if the head is forged, or must wait for its check and so may be
+    /// forged. The caller then drops the rest of the frame, so that one frame costs one hash and gets one entry in the
+    /// draw. A genuine head that this node refuses returns `Continue`, or it would hide what follows it for ever.
     pub fn hear_head(&mut self, cx: &mut Context<'_>, now: Uptime, link: LinkId, head: &Head<'_>) -> ControlFlow<()> {
         self.objections.source = Some(link);
         let mark = match self.screen_head(cx, now, head) {
@@ -376,7 +377,7 @@ fn work(head: &Head<'_>) -> [u8; 32] {
     crate::memo::hash_heard(b"stamp", head.bytes, || head.work())
 }
 
-/// Each endorsement of a root is a key and a signature.
+/// About how many signature checks a root's endorsements take. Each is a key and a signature, of 96 bytes together.
 fn endorsement_checks(root: &Statement) -> u64 {
     root.to_bytes().len() as u64 / 96
 }

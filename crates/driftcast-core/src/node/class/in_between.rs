@@ -9,13 +9,15 @@ use std::cmp::Reverse;
 use crate::statement::Release;
 use crate::{Uptime, Version};
 
-/// Each one that is asked for takes turns in the requests with the device's other payloads.
+/// The most in-between releases of one class. More would slow the device's other payloads, with which they take turns
+/// in its requests.
 const MAX_MEMBERS: usize = 8;
 /// A release that has had no new symbol for this long gives way to another like it.
 pub const STUCK_US: u64 = 3_000_000;
 /// How long a release that has had a turn as the fallback is refused another, so that others get one.
 const COOLDOWN_US: u64 = 60_000_000;
-/// Added for each such release. It is longer than a turn, so a relay that has many cannot go round them for ever.
+/// The cooldown is longer by this much for each release that has had a turn. That is longer than a turn, so a relay
+/// that has many cannot go round them for ever.
 const COOLDOWN_EACH_US: u64 = 6_000_000;
 const MAX_COOLING: usize = 512;
 /// After this long with no symbol and no newcomer, a release may come back before its cooldown ends.
@@ -26,7 +28,7 @@ const BARREN_US: u64 = 3 * STUCK_US;
 pub enum Prospect {
     /// It is not eligible, was rejected, or does not build or fit.
     Failed,
-    /// With the time of its last symbol, if one has come.
+    /// It still needs symbols. The time is that of the last one, if any has come.
     Awaited(Option<Uptime>),
     InHand,
     Building,

@@ -64,10 +64,10 @@ pub struct SavedClock {
     pub is_timed: bool,
     /// The signed time, and the newest heartbeat's own.
     pub signed: Option<(i64, Timestamp)>,
-    /// It follows the rest of the notes, and only if there is one.
+    /// The notes store this after their other fields, and only if there was such a step.
     #[serde(skip)]
     pub lone_step: LoneStep,
-    /// The proven time. The notes keep it elsewhere.
+    /// The latest time that a signed date or a time service has shown. The notes store it apart from these fields.
     #[serde(skip)]
     pub proven_ms: Option<i64>,
 }
@@ -90,6 +90,8 @@ impl SavedClock {
     }
 }
 
+/// The device's sources of time. `wall_ms`, `kept_ms` and `proven_ms` are offsets: add the uptime to get milliseconds
+/// since 1970.
 #[derive(Clone, Copy, Debug)]
 pub struct Clock {
     boot: Boot,
@@ -155,6 +157,7 @@ impl Clock {
         Self { is_timed: clock.is_synchronised || !clock.is_lost_at_boot(), ..clock }
     }
 
+    /// Carries the saved times on to this start, by the uptime within one boot and otherwise by the wall clock.
     fn resume(&mut self, saved: &SavedClock, now: Now) {
         let uptime_ms = millis(now.uptime);
         let is_known = self.boot.id.is_some() && saved.boot.is_some();
@@ -231,6 +234,9 @@ impl Clock {
 
     /// Takes the time of a new heartbeat. Returns whether it is [fresh](Self::is_fresh), or shows that it is by keeping
     /// pace with an earlier one: a stale neighbour has only one heartbeat to give.
+    ///
+    /// A heartbeat can also make the device believe a wall clock that has stepped. One that agrees with a step forward
+    /// is enough. A step back needs heartbeats that keep pace, and must be of over a day or have been undone by a boot.
     pub fn hear(&mut self, now: Uptime, time: Timestamp) -> bool {
         let heard_ms = time.unix_ms() - millis(now);
         let paced_ms = self.pace.hear(now, time);

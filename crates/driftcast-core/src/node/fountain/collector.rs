@@ -18,13 +18,14 @@ use crate::node::payloads::Payloads;
 use crate::payload::fountain::{Edition, Known, MAX_SYMBOLS, SYMBOL_BYTES, Table, UnitName, Window};
 use crate::payload::{Branch, ProofError, Span, Tree};
 
-/// Each stay may bring symbols of two editions. This is more than the catalog has descriptions.
+/// The most editions whose symbols are kept. Each time that a listener tunes in, it may hear symbols of two. This is
+/// more than the catalog has descriptions.
 const MAX_RECEPTIONS: usize = 40;
-/// Of all editions together. With their trees they take under 3 MB.
+/// The most symbols that are kept, of all editions together. With their trees they take under 3 MB.
 const MAX_KEPT_SYMBOLS: usize = 3 * MAX_SYMBOLS / 2;
 /// A tree with more nodes is begun again. The next anchor makes up for that.
 const MAX_TREE_NODES: usize = 1024;
-/// As many symbols as an anchor covers.
+/// This many parts that cannot be checked yet are held, which is as many symbols as an anchor covers.
 const MAX_WAITING: usize = 64;
 /// An edition is looked at this often even if nothing has changed, since a read may have failed the last time.
 const AGAIN_US: u64 = 300_000_000;

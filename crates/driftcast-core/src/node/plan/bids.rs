@@ -39,9 +39,11 @@ pub struct Bid<'a> {
 pub enum Outlook {
     /// It is in hand, or its symbols are coming.
     Live,
-    /// With the time of its release's last symbol.
+    /// Its symbols have stopped. The time is that of its release's last symbol, and a later one is better.
     Stalled(Reverse<Uptime>),
+    /// Its bundle has failed the operator's check.
     Rejected,
+    /// No symbol of its release has come.
     Unbegun,
 }
 

@@ -1,7 +1,13 @@
 //! Decides what to keep, fetch and activate, within the storage cap.
 //!
 //! The plan is a pure function of [`Inputs`]. It is worked out afresh after every change, so no event has to undo
-//! another.
+//! another. Room is given out in this order:
+//!
+//! 1. The cheapest way to each release that the device will activate, urgent ones first.
+//! 2. The other ways to those releases, or *detours*, which are asked for only if nobody gives the cheapest.
+//! 3. The current releases' other payloads, which the device holds for its neighbours.
+//! 4. The payloads of [former releases](super::history), so that a rollback costs no transfer and a slow neighbour can
+//!    finish one that it has begun.
 
 mod bids;
 mod relayed;
@@ -25,7 +31,7 @@ use crate::parcel::Candidate;
 use crate::payload::{PayloadId, PayloadSpec};
 use crate::{ClassId, Uptime};
 
-/// Left free for the floor, the notes and the store's own small files.
+/// This much of the cap is left free for the floor, the notes and the store's own small files.
 const RESERVED_BYTES: u64 = 128 * 1024;
 
 /// All that a plan depends on.
@@ -49,14 +55,14 @@ pub struct Plan {
     pub chosen: Vec<(ClassId, Route)>,
     /// By how many bytes each class's newest release does not fit.
     pub short: BTreeMap<ClassId, u64>,
-    /// The same, where it is memory that they do not fit.
+    /// By how many bytes making each class's newest release would exceed the memory limit.
     pub short_of_memory: BTreeMap<ClassId, u64>,
     /// The payloads that are whole or have room to become so.
     pub admitted: BTreeMap<PayloadId, (PayloadSpec, ClassId)>,
     /// Partial payloads that stay as they are, with the room that each takes.
     pub frozen: BTreeMap<PayloadId, u64>,
     /// Payloads that are asked for although they have no room until a symbol comes.
-    pub sounded: BTreeMap<PayloadId, PayloadSpec>,
+    pub roomless: BTreeMap<PayloadId, PayloadSpec>,
     /// The plan must be made again as soon as a symbol leaves one of these payloads lacking no more than so many bytes.
     pub watched: BTreeMap<PayloadId, u64>,
     /// It must also be made again at this time.
@@ -72,9 +78,9 @@ pub struct Plan {
 /// What became of the bids.
 struct Shares<'a, 'c> {
     room: Room<'a>,
-    /// One for each release that got room.
+    /// The bid that got room, for each release that has one.
     chosen: Vec<&'c Bid<'a>>,
-    /// Each of the other releases' bids, and each detour, that got none, with the bytes that it lacks.
+    /// The bids that got no room and are still of use, each with the bytes by which it does not fit.
     refused: Vec<(&'c Bid<'a>, u64)>,
 }
 
@@ -142,22 +148,22 @@ impl Inputs<'_> {
             shares = Shares::of(empty.clone(), &order, &guarded, true);
             plan.expires_at = bids.iter().filter_map(|bid| bid.stalls_at.or(bid.guarded_until)).min();
         }
-        let (sounded, short): (Vec<_>, Vec<_>) =
+        let (roomless, short): (Vec<_>, Vec<_>) =
             shares.refused.iter().copied().partition(|(bid, _)| shares.would_win(bid, &guarded, empty.clone()));
         for (bid, short_bytes) in short {
-            let has_way = sounded.iter().any(|(other, _)| other.is_for_same_release(bid));
+            let has_way = roomless.iter().any(|(other, _)| other.is_for_same_release(bid));
             let is_newest = bid.route.release.version == bid.class.newest_version();
             if is_newest && !has_way && shares.chosen_for(bid).is_none() {
                 let least_bytes = plan.short.entry(bid.id).or_insert(short_bytes);
                 *least_bytes = short_bytes.min(*least_bytes);
             }
         }
-        for (bid, _) in sounded {
-            shares.room.sound(shares.chosen_for(bid), bid);
+        for (bid, _) in roomless {
+            shares.room.ask_without_room(shares.chosen_for(bid), bid);
         }
         let Shares { mut room, chosen, .. } = shares;
-        classes.iter().for_each(|(id, class)| room.sound_in_between(*id, class, &empty));
-        if is_contested || !room.sounded.is_empty() {
+        classes.iter().for_each(|(id, class)| room.ask_for_in_between(*id, class, &empty));
+        if is_contested || !room.roomless.is_empty() {
             room.wanted.sort_by_key(|wanted| (wanted.instead_of.is_some(), !wanted.urgent));
         }
         self.admit_for_neighbours(&mut room, &plan.short_of_memory);
@@ -165,8 +171,8 @@ impl Inputs<'_> {
         self.admit_former(&mut room);
         plan.chosen = chosen.iter().map(|bid| (bid.id, bid.route.clone())).collect();
         let planned_bytes = room.planned_bytes();
-        let Room { admitted, frozen, sounded, watched, wanted, .. } = room;
-        Plan { planned_bytes, admitted, frozen, sounded, watched, wanted, ..plan }
+        let Room { admitted, frozen, roomless, watched, wanted, .. } = room;
+        Plan { planned_bytes, admitted, frozen, roomless, watched, wanted, ..plan }
     }
 
     /// Gives what the device does not need for itself to its neighbours.

@@ -10,8 +10,9 @@ use crate::node::catalog::{Catalog, Class};
 use crate::payload::{PayloadId, PayloadSpec};
 use crate::statement::Release;
 
-/// A long routine release is asked for as urgent until so much has come, so that its holder offers a shortcut.
-const SOUNDING_BYTES: u64 = 4_000;
+/// A long routine release that includes a revocation is asked for as urgent until this much has come. That gives its
+/// holder the time to offer a shortcut.
+const TRIAL_BYTES: u64 = 4_000;
 
 impl Room<'_> {
     /// The cheapest way to a release that brings an urgent version which the device cannot pass on, and what it lacks.
@@ -21,7 +22,7 @@ impl Room<'_> {
         ways.map(|way| (lacked_bytes(&way), way)).min_by_key(|(bytes, _)| *bytes).map(|(bytes, way)| (way, bytes))
     }
 
-    /// Admits what fits of the way to such a release, unless it lacks more than `most_bytes`.
+    /// Admits what fits of the [way](Self::relayed_way) to `release`, unless that lacks more than `most_bytes`.
     pub fn admit_relayed(&mut self, id: ClassId, class: &Class, release: Option<&Release>, most_bytes: u64) {
         let Some(release) = release else { return };
         let way = self.relayed_way(id, class, release).filter(|(_, bytes)| *bytes <= most_bytes);
@@ -33,7 +34,7 @@ impl Room<'_> {
         }
     }
 
-    /// Makes those ways urgent, the shortest first. Call it once everything is admitted.
+    /// Marks the relayed revocations' payloads as urgent, the shortest first. Call it once everything is admitted.
     pub fn hasten_relayed(&mut self, catalog: &Catalog) {
         let lacked_bytes = |id: &PayloadId| self.admitted.get(id).map(|(it, of)| self.libraries[of].lacked_bytes(it));
         let own = self.wanted.iter().filter(|wanted| wanted.taken && wanted.instead_of.is_none());
@@ -45,7 +46,7 @@ impl Room<'_> {
         // The classes share what may go ahead of the device's own, or many short ones would add up.
         let count = catalog.classes.iter().filter(is_lacking).count().max(1) as u64;
         let most_bytes = own_bytes.map_or(u64::MAX, |bytes| bytes.max(BRIEF_BYTES) / count);
-        let may_sound = count == 1 || own_bytes.is_none();
+        let allows_trial = count == 1 || own_bytes.is_none();
         let mut hastened = Vec::new();
         for (id, class) in &catalog.classes {
             for release in class.newest.iter().chain(class.fallback()) {
@@ -56,14 +57,14 @@ impl Room<'_> {
                     continue;
                 }
                 for spec in way {
-                    let (bytes, unsounded_bytes) =
-                        (library.lacked_bytes(spec), SOUNDING_BYTES.saturating_sub(library.fetched_bytes(spec)));
-                    let is_sounded = may_sound && is_routine && unsounded_bytes > 0;
+                    let (bytes, trial_left_bytes) =
+                        (library.lacked_bytes(spec), TRIAL_BYTES.saturating_sub(library.fetched_bytes(spec)));
+                    let is_on_trial = allows_trial && is_routine && trial_left_bytes > 0;
                     if bytes > most_bytes {
-                        let until_bytes = if is_sounded { bytes - unsounded_bytes } else { most_bytes };
+                        let until_bytes = if is_on_trial { bytes - trial_left_bytes } else { most_bytes };
                         self.watched.entry(spec.id).or_insert(until_bytes);
                     }
-                    hastened.extend((bytes <= most_bytes || is_sounded).then_some((way_bytes, bytes, spec.id)));
+                    hastened.extend((bytes <= most_bytes || is_on_trial).then_some((way_bytes, bytes, spec.id)));
                 }
             }
         }

@@ -62,14 +62,16 @@ pub struct Room<'a> {
     pub admitted: BTreeMap<PayloadId, (PayloadSpec, ClassId)>,
     /// Partial ones that stay as they are, with the room that each takes.
     pub frozen: BTreeMap<PayloadId, u64>,
-    /// See [`super::Plan::sounded`] and [`super::Plan::watched`].
-    pub sounded: BTreeMap<PayloadId, PayloadSpec>,
+    /// See [`super::Plan::roomless`] and [`super::Plan::watched`].
+    pub roomless: BTreeMap<PayloadId, PayloadSpec>,
     pub watched: BTreeMap<PayloadId, u64>,
     pub wanted: Vec<Wanted>,
+    /// The room that the admitted files keep taking once they are in place.
     lasting_bytes: u64,
-    /// Changes to the store happen one at a time, so only the largest file on its way in counts twice.
+    /// The further room that is needed for a moment, while a file is on the disk beside the one that it replaces.
+    /// Changes to the store happen one at a time, so only the largest counts.
     passing_bytes: u64,
-    /// The same, of only what is in hand.
+    /// The part of `passing_bytes` that is needed now, because its payloads need nothing more from a neighbour.
     due_bytes: u64,
 }
 
@@ -80,7 +82,7 @@ impl<'a> Room<'a> {
         config: &Config,
         used_bytes: u64,
     ) -> Self {
-        let (admitted, frozen, sounded, watched, wanted) = Default::default();
+        let (admitted, frozen, roomless, watched, wanted) = Default::default();
         let (cap_bytes, memory_bytes) = (config.storage_cap_bytes, config.memory_bytes);
         Self {
             libraries,
@@ -89,7 +91,7 @@ impl<'a> Room<'a> {
             memory_bytes,
             admitted,
             frozen,
-            sounded,
+            roomless,
             watched,
             wanted,
             lasting_bytes: used_bytes,
@@ -187,15 +189,16 @@ impl<'a> Room<'a> {
         chosen.route.payloads.iter().find(is_avoided).map(|spec| spec.id)
     }
 
-    /// Asks for a bid that has no room. `chosen` is the way to its release that has.
-    pub fn sound(&mut self, chosen: Option<&Bid<'_>>, bid: &Bid<'_>) {
+    /// Asks for a bid that has no room, so that its first symbol can win it some. `chosen` is the other way to the same
+    /// release that did get room.
+    pub fn ask_without_room(&mut self, chosen: Option<&Bid<'_>>, bid: &Bid<'_>) {
         let cheaper = chosen.filter(|chosen| chosen.worth() <= bid.worth());
         let instead_of = cheaper.and_then(|cheaper| self.avoided(cheaper, bid));
-        self.sound_route(bid.id, &bid.route, bid.is_urgent(), instead_of);
+        self.ask_for_route(bid.id, &bid.route, bid.is_urgent(), instead_of);
     }
 
     /// Asks for a class's other in-between releases that would fit the `empty` room. Each gets room once a symbol comes.
-    pub fn sound_in_between(&mut self, id: ClassId, class: &Class, empty: &Self) {
+    pub fn ask_for_in_between(&mut self, id: ClassId, class: &Class, empty: &Self) {
         let library = &self.libraries[&id];
         // A fallback that has begun to come has the link to itself until it stops.
         let mut begun = class.fallback().into_iter().flat_map(|fallback| fallback.payloads());
@@ -210,14 +213,14 @@ impl<'a> Room<'a> {
                     && empty.clone().admit(id, &route.payloads, lens).is_ok()
             };
             if let Some(route) = routes::routes(library, class, release).into_iter().find(fits) {
-                self.sound_route(id, &route, true, instead_of);
+                self.ask_for_route(id, &route, true, instead_of);
             }
         }
     }
 
-    fn sound_route(&mut self, id: ClassId, route: &Route, urgent: bool, instead_of: Option<PayloadId>) {
+    fn ask_for_route(&mut self, id: ClassId, route: &Route, urgent: bool, instead_of: Option<PayloadId>) {
         for spec in route.payloads.iter().filter(|spec| !self.libraries[&id].is_in_hand(spec)) {
-            self.sounded.insert(spec.id, *spec);
+            self.roomless.insert(spec.id, *spec);
             self.watched.insert(spec.id, u64::MAX);
             if self.wanted.iter().all(|other| other.id != spec.id) {
                 self.wanted.push(Wanted { id: spec.id, urgent, taken: true, instead_of });
@@ -252,7 +255,8 @@ impl<'a> Room<'a> {
         }
     }
 
-    /// This room, without what is needed only once a payload is half here, or all here. Each is watched for that.
+    /// A copy of this room that lends out what admitted payloads will need only once they are half here, or all here.
+    /// Each of them is watched, so that the plan is made again in time.
     fn lending(&self) -> Self {
         let mut room = Self { passing_bytes: self.due_bytes, ..self.clone() };
         for (spec, class) in self.admitted.values().filter(|(spec, _)| !self.watched.contains_key(&spec.id)) {
@@ -271,12 +275,13 @@ impl<'a> Room<'a> {
         let checkpoints = matches!(service, Service::HeldCheckpoint | Service::LackedCheckpoint);
         // The retirement may need the room that this frees.
         let is_ending = is_behind && class.targets().next().is_some_and(|target| target.retires);
-        // That one gets only the room that the newest releases leave.
+        // An in-between release of a relayed class gets only the room that the newest releases leave.
         let is_relayed_between = |release: &Release| !class.takes && class.fallback() == Some(release);
         for release in class.releases().filter(|release| !is_ending && !is_relayed_between(release)) {
             let (is_newest, is_active) =
                 (class.newest.as_ref() == Some(release), class.active.as_ref() == Some(release));
-            // Once it is up to date it may be able to make the newest release's other payloads by itself.
+            // A device that is behind fetches nothing for others, since it may be able to make those payloads once it
+            // is up to date.
             let fetches = is_newest && !is_behind;
             for spec in release.payloads().filter(|spec| Service::of(library, release, spec) == service) {
                 // Whoever has a version active must be able to serve it, even if it knows of a later one.

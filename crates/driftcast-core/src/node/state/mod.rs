@@ -38,6 +38,7 @@ use crate::parcel::{Candidate, OpenParcel};
 use crate::storage::{Cached, Recovered};
 use crate::{Now, Uptime};
 
+/// The stored bundles, payloads and releases are checked for damage this often.
 const SCRUB_US: u64 = 1800 * 1_000_000;
 
 pub struct State {

@@ -33,7 +33,7 @@ impl State {
         let relays = !self.is_on_battery;
         let plan = Inputs { config, relays, catalog, holdings, setbacks, offered, asked_bytes, now: now.uptime }.plan();
         self.lent_room = if plan.has_lent_room { self.asked_room.clone() } else { BTreeMap::new() };
-        let Plan { mut chosen, short, short_of_memory, admitted, frozen, sounded, wanted, planned_bytes, .. } = plan;
+        let Plan { mut chosen, short, short_of_memory, admitted, frozen, roomless, wanted, planned_bytes, .. } = plan;
         self.payloads.watched = plan.watched;
         self.agenda.timers.set(Timer::Turn, plan.expires_at);
         self.note_unfit(&chosen);
@@ -45,7 +45,7 @@ impl State {
         let is_empty =
             |id| self.payloads.partial(id).is_some_and(|it| it.touched == 0 && it.stage == Stage::Collecting);
         let stays =
-            |id| admitted.contains_key(id) || frozen.contains_key(id) || (sounded.contains_key(id) && is_empty(*id));
+            |id| admitted.contains_key(id) || frozen.contains_key(id) || (roomless.contains_key(id) && is_empty(*id));
         let evicted = self.payloads.holdings.keys().filter(|id| !stays(id));
         for id in evicted.copied().collect::<Vec<_>>() {
             self.agenda.counters.evictions += 1;
@@ -54,10 +54,10 @@ impl State {
         self.files.save_releases(now.uptime, &self.catalog, &mut self.agenda);
         let partial: Vec<_> = admitted.into_values().filter(|(spec, _)| !self.payloads.is_whole(spec.id)).collect();
         partial.iter().for_each(|(spec, class)| self.pursue(now, spec, *class));
-        sounded.values().for_each(|spec| _ = self.payloads.begin(spec));
+        roomless.values().for_each(|spec| _ = self.payloads.begin(spec));
         self.read_endings();
         self.payloads.partial_tags =
-            partial.iter().map(|(spec, _)| spec).chain(sounded.values()).map(|spec| spec.id.tag()).collect();
+            partial.iter().map(|(spec, _)| spec).chain(roomless.values()).map(|spec| spec.id.tag()).collect();
         // The newest goes first, unless an in-between release gave way to one that was then superseded in its turn.
         chosen.sort_by_key(|(id, route)| {
             let class = &self.catalog.classes[id];

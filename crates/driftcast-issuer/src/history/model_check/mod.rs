@@ -38,8 +38,8 @@ fn broken_promise(world: &World) -> Option<&'static str> {
     let mut calm = world.clone();
     let has_ended = calm.calm();
     let (merged, (winner, source, has_alarm)) = (&calm.bucket, calm.verdict(&calm.bucket));
-    let mut survivors = world.floors.iter().chain([&world.bucket]).flat_map(|replica| &replica.history.marks);
-    let is_merged = calm.floors.iter().all(|floor| (&floor.history, floor.epoch) == (&merged.history, merged.epoch))
+    let mut survivors = world.spares.iter().chain([&world.bucket]).flat_map(|replica| &replica.history.marks);
+    let is_merged = calm.spares.iter().all(|spare| (&spare.history, spare.epoch) == (&merged.history, merged.epoch))
         && survivors.all(|(mark, source)| merged.history.marks.get(mark).is_some_and(|kept| kept <= source));
 
     let includes = &calm.truths[bundle_of(&winner)].includes;

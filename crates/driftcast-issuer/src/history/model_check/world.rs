@@ -39,7 +39,7 @@ pub struct Order {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Request {
     Answered,
-    /// The bucket has the release, and the machine's floor does not.
+    /// The bucket has the release, and the machine's spare does not.
     ReplyLost,
     /// The bucket is out, and the operator publishes without it.
     Outage,
@@ -121,7 +121,7 @@ pub struct Truth {
 pub struct World {
     old_rule: Option<OldRule>,
     true_cs: u64,
-    pub floors: [Replica; 2],
+    pub spares: [Replica; 2],
     pub bucket: Replica,
     /// Of the first machine and the bucket.
     backup: [Replica; 2],
@@ -197,7 +197,7 @@ impl World {
         Self {
             old_rule,
             true_cs: true_cs + 100_000,
-            floors: [(); 2].map(|()| replica.clone()),
+            spares: [(); 2].map(|()| replica.clone()),
             backup: [(); 2].map(|()| replica.clone()),
             bucket: replica,
             restore_count: 0,
@@ -240,9 +240,9 @@ impl World {
             Step::Sync(machine) => self.sync(machine),
             Step::Rotate(machine) => {
                 self.sync(machine);
-                if self.floors[machine].epoch == self.last_epoch {
+                if self.spares[machine].epoch == self.last_epoch {
                     self.last_epoch += 1;
-                    self.floors[machine].epoch += 1;
+                    self.spares[machine].epoch += 1;
                     self.sync(machine);
                 }
             }
@@ -253,10 +253,10 @@ impl World {
             }
             Step::Carry { machine, truck } => self.send(machine, truck),
             Step::Meet(truck) => self.meet(truck),
-            Step::BackUp => self.backup = [self.floors[0].clone(), self.bucket.clone()],
+            Step::BackUp => self.backup = [self.spares[0].clone(), self.bucket.clone()],
             Step::Restore { machine, bucket } => {
                 if machine {
-                    self.floors[0] = self.backup[0].clone();
+                    self.spares[0] = self.backup[0].clone();
                     self.notice_restore();
                 }
                 if bucket {
@@ -265,14 +265,14 @@ impl World {
             }
             Step::Rebuild => {
                 self.bucket = Replica { epoch: self.last_epoch, ..Replica::default() };
-                (self.floors, self.job) = ([(); 2].map(|()| self.bucket.clone()), None);
+                (self.spares, self.job) = ([(); 2].map(|()| self.bucket.clone()), None);
                 self.notice_restore();
             }
         }
     }
 
     fn notice_restore(&mut self) {
-        self.floors[0].restores[0] |= 1 << self.restore_count;
+        self.spares[0].restores[0] |= 1 << self.restore_count;
         self.restore_count += 1;
         self.job.take_if(|job| job.order.machine == 0);
         self.may_leap.get_or_insert(true);
@@ -314,13 +314,13 @@ impl World {
 
     /// What a command takes to have been there before it began, if it reads the replicas now.
     fn seen(&self, machine: usize, began_cs: u64, has_bucket: bool) -> History {
-        let mut seen = self.floors[machine].held_at(began_cs - 1);
+        let mut seen = self.spares[machine].held_at(began_cs - 1);
         seen.merge(&if has_bucket { self.bucket.held_at(began_cs - 1) } else { History::default() });
         seen
     }
 
     fn commit(&mut self, job: Job, request: Request) {
-        let (Order { machine, mut is_urgent, .. }, mut replica) = (job.order, self.floors[job.order.machine].clone());
+        let (Order { machine, mut is_urgent, .. }, mut replica) = (job.order, self.spares[job.order.machine].clone());
         if request != Request::Outage {
             replica.merge(&self.bucket);
         }
@@ -360,7 +360,7 @@ impl World {
             self.bucket.write(&replica, (request == Request::Answered).then_some(self.true_cs));
         }
         if request != Request::ReplyLost {
-            self.floors[machine].write(&replica, Some(self.true_cs));
+            self.spares[machine].write(&replica, Some(self.true_cs));
         }
     }
 
@@ -371,7 +371,7 @@ impl World {
             self.sync(order.machine);
         }
         let seen = self.begin(order, has_bucket).seen.unwrap_or_else(|| self.seen(order.machine, self.true_cs, false));
-        self.floors[order.machine].history.unseen(&seen, true).is_some()
+        self.spares[order.machine].history.unseen(&seen, true).is_some()
     }
 
     /// Whether, in truth, it has an urgent decision that no logged one includes, or that one of its latest leaves out.
@@ -386,15 +386,15 @@ impl World {
     }
 
     fn sync(&mut self, machine: usize) {
-        let mut merged = self.floors[machine].clone();
+        let mut merged = self.spares[machine].clone();
         merged.merge(&self.bucket);
-        self.floors[machine].write(&merged, Some(self.true_cs));
+        self.spares[machine].write(&merged, Some(self.true_cs));
         self.renew(machine);
-        self.bucket.write(&self.floors[machine], Some(self.true_cs));
+        self.bucket.write(&self.spares[machine], Some(self.true_cs));
     }
 
     fn renew(&mut self, machine: usize) {
-        let Replica { history, epoch, .. } = &mut self.floors[machine];
+        let Replica { history, epoch, .. } = &mut self.spares[machine];
         let outcome = history.outcome(&|_| true);
         let is_lapsed = outcome.winner.is_some_and(|(winner, _)| winner.rank.version.epoch() < *epoch);
         let is_obstructed = !outcome.obstacles.is_empty()
@@ -407,25 +407,25 @@ impl World {
     }
 
     fn hear(&mut self, machine: usize, device: usize) {
-        let (mut floor, device) = (self.floors[machine].clone(), &self.devices[device]);
-        floor.epoch = floor.epoch.max(device.epoch);
+        let (mut spare, device) = (self.spares[machine].clone(), &self.devices[device]);
+        spare.epoch = spare.epoch.max(device.epoch);
         for mark in [&device.active, &device.newest].into_iter().chain(&device.displaced) {
-            if floor.history.hides_stray(mark, |head| overlooks(&self.truths, head, mark)) {
-                floor.history.strays.insert(mark.id());
+            if spare.history.hides_stray(mark, |head| overlooks(&self.truths, head, mark)) {
+                spare.history.strays.insert(mark.id());
             }
-            if !floor.history.knows(mark) {
-                floor.history.add(mark.clone(), floor.source_of(mark, machine));
+            if !spare.history.knows(mark) {
+                spare.history.add(mark.clone(), spare.source_of(mark, machine));
             }
         }
-        self.floors[machine].write(&floor, Some(self.true_cs));
+        self.spares[machine].write(&spare, Some(self.true_cs));
     }
 
     fn send(&mut self, machine: usize, device: usize) {
-        if self.floors[machine].history.marks.is_empty() {
+        if self.spares[machine].history.marks.is_empty() {
             return;
         }
-        let (winner, source, _) = self.verdict(&self.floors[machine]);
-        self.receive(device, self.floors[machine].epoch, (source == Source::Log).then_some(&winner));
+        let (winner, source, _) = self.verdict(&self.spares[machine]);
+        self.receive(device, self.spares[machine].epoch, (source == Source::Log).then_some(&winner));
     }
 
     fn meet(&mut self, truck: usize) {

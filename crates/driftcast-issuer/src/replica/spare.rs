@@ -1,7 +1,8 @@
-//! The floor: this machine's replica of the state, kept outside the issuer's directory.
+//! The *spare*: this machine's replica of the state, kept outside the issuer's directory. Options, messages and
+//! [`Paths`] call it the issuer's floor.
 //!
 //! It mends a directory that was restored or damaged, and stands in for a shared store that is out. Each of its two
-//! files names the identity that the file system gave it, so a floor that was itself copied or restored is noticed.
+//! files names the identity that the file system gave it, so a spare that was itself copied or restored is noticed.
 
 use std::io;
 use std::path::Path;
@@ -30,7 +31,7 @@ impl From<File<format2::State>> for File<State> {
     }
 }
 
-pub(crate) struct Floor {
+pub(crate) struct Spare {
     pub state: Found<State>,
     /// It is not the file that was written, so the original may have gone on since.
     pub is_copy: bool,
@@ -40,10 +41,10 @@ pub(crate) struct Floor {
 }
 
 /// The caller holds the directory's lock.
-pub(crate) fn read(disk: &dyn Disk, paths: &Paths) -> Result<Floor> {
+pub(crate) fn read(disk: &dyn Disk, paths: &Paths) -> Result<Spare> {
     // A process that was killed may have left a rename that can be seen but is not durable.
     if_present(disk.sync_dir(&paths.floor)).at(&paths.floor)?;
-    let [first, second] = paths.floor_copies().map(|path| match disk.read_if_present(&path) {
+    let [first, second] = paths.spare_copies().map(|path| match disk.read_if_present(&path) {
         Ok(bytes) => Ok(Ok((files::decode::<File<State>, File<format2::State>>(bytes.as_ref(), &path)?, path))),
         Err(error) => Ok(Err(error).at(path)),
     });
@@ -58,10 +59,10 @@ pub(crate) fn read(disk: &dyn Disk, paths: &Paths) -> Result<Floor> {
     Ok(match found {
         Found::Intact(File { identity, address, state }) => {
             let is_copy = identity.zip(disk.identity(&path).at(&path)?).is_some_and(|(then, now)| then != now);
-            Floor { state: Found::Intact(state), is_copy, is_whole, address }
+            Spare { state: Found::Intact(state), is_copy, is_whole, address }
         }
-        Found::Format1(body) => Floor { state: Found::Format1(body), is_copy: false, is_whole, address: None },
-        Found::Nothing => Floor { state: Found::Nothing, is_copy: false, is_whole, address: None },
+        Found::Format1(body) => Spare { state: Found::Format1(body), is_copy: false, is_whole, address: None },
+        Found::Nothing => Spare { state: Found::Nothing, is_copy: false, is_whole, address: None },
     })
 }
 
@@ -70,7 +71,7 @@ pub(crate) fn write(disk: &dyn Disk, paths: &Paths, state: &State, address: Opti
     Draft::save(disk, paths, state, address)?.place()
 }
 
-/// The floor's next files, which have their room on the disk. They are removed unless they are placed.
+/// The spare's next files, which have their room on the disk. They are removed unless they are placed.
 pub(crate) struct Draft<'a> {
     disk: &'a dyn Disk,
     paths: &'a Paths,
@@ -82,14 +83,14 @@ impl<'a> Draft<'a> {
     pub fn save(disk: &'a dyn Disk, paths: &'a Paths, state: &State, address: Option<String>) -> Result<Self> {
         disk.create_dir_all(&paths.floor, Access::Public).at(&paths.floor)?;
         let draft = Self { disk, paths, is_placed: false };
-        for path in paths.floor_copies() {
+        for path in paths.spare_copies() {
             stage(disk, &temp_path(&path), state, address.clone()).at(path)?;
         }
         Ok(draft)
     }
 
     pub fn place(mut self) -> Result<()> {
-        for path in self.paths.floor_copies() {
+        for path in self.paths.spare_copies() {
             self.disk.rename(&temp_path(&path), &path).at(path)?;
         }
         self.is_placed = true;
@@ -100,7 +101,7 @@ impl<'a> Draft<'a> {
 impl Drop for Draft<'_> {
     fn drop(&mut self) {
         if !self.is_placed {
-            self.paths.floor_copies().iter().for_each(|path| drop(self.disk.remove(&temp_path(path))));
+            self.paths.spare_copies().iter().for_each(|path| drop(self.disk.remove(&temp_path(path))));
         }
     }
 }
