@@ -3,7 +3,7 @@
 ## The problem
 
 A model that tried the product as an operator could not say how far a revocation had got. Roadside units had two counters for each class, which mixed versions, so the
-documented rule read 83% for a revocation that nobody had. Gateways counted nothing. [coverage.md](../docs/coverage.md) describes what replaced that, and has the present figures.
+documented rule read 83% for a revocation that nobody had. Gateways counted nothing. [coverage.md](../docs/coverage.md) describes what replaced that, and [benchmarks.md](../docs/benchmarks.md) has the present figures.
 
 ## Counting a gateway's guests
 

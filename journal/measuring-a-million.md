@@ -4,7 +4,7 @@
 
 A gateway should bring a revocation to a million trucks in 5 s on four cores. A real node takes about 5 ms to apply a small patch, so a million
 would need three minutes of the other 28 cores. A process here may also open only 20,000 files. The load must be cheap, and still cost the gateway what real trucks do.
-[gateways.md](../docs/gateways.md#figures) has the method and today's figures. All figures below are measured, unless they say otherwise.
+[benchmarks.md](../docs/benchmarks.md) has the method and today's figures. All figures below are measured, unless they say otherwise.
 
 ## What a truck is
 

@@ -2,7 +2,7 @@
 
 Some networks block all UDP, and depots have proxies. The only way through them was `export`, `curl` and `import`, in which
 an 11-byte patch cost 4.1 MB. The figures below come from `bench/mirrors.py` where they are called measured, and are
-otherwise sums of header sizes. [The manual](../docs/https.md) has today's.
+otherwise sums of header sizes. [benchmarks.md](../docs/benchmarks.md) has today's.
 
 ## What a payload's file holds
 
