@@ -31,7 +31,7 @@ pub struct Export {
 pub struct Cursor {
     /// The store's head when all that it holds had been handed over.
     head: Option<Head>,
-    /// Likewise the spare, for [`cached_news`].
+    /// The spare's file when [`cached_news`] last looked at it.
     spare: Option<Bytes>,
     epoch: u32,
     releases: BTreeMap<ClassName, Release>,

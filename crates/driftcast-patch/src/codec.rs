@@ -17,9 +17,9 @@ pub(super) const MAX_SLOW_BYTES: usize = 8 << 20;
 /// The time of PPMd and LZMA is close to linear in the bytes read and written, and a byte written weighs this many
 /// read. Counting work in place of time makes every machine stop at the same byte.
 const WORK_PER_BYTE_WRITTEN: usize = 40;
-/// This is about half a second on a server.
+/// A slow codec stops after this much work, which takes about half a second on a server.
 const MAX_WORK: usize = 40 << 20;
-/// So a slow codec writes about this much at most.
+/// Within [`MAX_WORK`], a slow codec writes about this much at most.
 pub(super) const MAX_HEAD_BYTES: usize = MAX_WORK / WORK_PER_BYTE_WRITTEN;
 /// zstd's optimal parser does that much work on this many bytes.
 const MAX_OPTIMAL_BYTES: usize = 1 << 20;

@@ -165,8 +165,8 @@ impl Meter {
         meter
     }
 
-    /// The same for an *uplink*, by which a device fetches from a peer that it has named. Restarts, reports and other
-    /// classes' revocations cannot spend the last of its reserve.
+    /// [`Self::new`] for an *uplink*, by which a device fetches from a peer that it has named. Restarts, reports and
+    /// other classes' revocations cannot spend the last of its reserve.
     pub fn of_uplink(bytes_per_day: u64, frame_bytes: usize, saved: Saved, now: Now) -> Self {
         let deficit = saved.locked_deficit as f64;
         let mut meter = Self::new(bytes_per_day, frame_bytes, saved, Now { wall_ms: 0, ..now });

@@ -10,7 +10,8 @@ use crate::{ClassId, Version};
 pub struct Saved {
     /// When it was saved, if the wall clock had been set.
     pub wall_ms: Option<i64>,
-    /// The same by a clock that has been seen days behind that one. Either may be right, so time counts by both.
+    /// When it was saved, by a wall clock that has been seen days behind `wall_ms`. Either may be right, so time counts
+    /// by both.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub behind_ms: Option<i64>,
     /// How far each bucket is below its depth, so that a new budget takes over the old one's spending.

@@ -109,7 +109,7 @@ pub struct ClassStatus {
     pub note: Option<String>,
 }
 
-/// Of the payloads that lead to the newest version.
+/// How much has come of the payloads that lead to the newest version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
     /// What is here and verified.

@@ -42,7 +42,7 @@ pub struct Advert {
 pub struct Awaited {
     /// Bit `i` is set for the root's release key `i`.
     pub keys: u16,
-    /// One that is not dated after this is of no use.
+    /// The sender has no use for a heartbeat that is not dated after this.
     pub after: Timestamp,
 }
 
@@ -55,7 +55,7 @@ pub struct Inventory {
     pub more: bool,
     /// Bit `i` is set if the sender can give the bundle of entry `i`, and has not only heard of it.
     pub gives: u64,
-    /// At most 64 entries.
+    /// The page's classes, each with its newest version. There are at most 64, since `gives` has a bit for each.
     pub newest: Vec<(ClassId, Version)>,
 }
 

@@ -58,7 +58,7 @@ pub enum Content {
     Bundle(Bytes),
     /// The bundle of one of the class's last [`crate::KEPT_VERSIONS`] versions.
     Earlier(Version),
-    /// The same, for a version that a thief may have used too.
+    /// An earlier bundle, named by more than its version, since a thief may have used that too.
     Named(DecisionName),
     /// Nothing: the class ends, and devices free its storage.
     Nothing,

@@ -25,8 +25,8 @@ use crate::{IssuerError, Result};
 
 /// How closely a reader can find the tick of a store's clock. A writer waits this much longer.
 const MARGIN_US: u64 = 100_000;
-/// The same for a reader whose round trip is a satellite's. Only a revocation is worth that wait, which spares the next
-/// one a refusal.
+/// The margin for a reader whose round trip is a satellite's. Only a revocation is worth that wait, which spares the
+/// next one a refusal.
 const URGENT_MARGIN_US: u64 = 1_000_000;
 const TICK_POLL: Duration = Duration::from_millis(20);
 /// A reader sees three ticks in this time. A writer would need longer only after answers that took seconds.

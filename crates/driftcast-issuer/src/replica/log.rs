@@ -86,7 +86,8 @@ impl Log {
         releases(&self.recent, trust, class, from)
     }
 
-    /// The same, of the pages that can be read now.
+    /// The releases of a class `from` a version on, as far as the pages that can be read now have statements that
+    /// verify.
     pub fn paged_releases(&self, stores: &Stores, trust: &Trust, class: &ClassName, from: Version) -> Vec<Release> {
         let pages = self.read_pages(stores).into_iter().flatten().flatten();
         releases(&pages.flatten().collect::<Vec<_>>(), trust, class, from)

@@ -17,13 +17,13 @@ type Ids = BTreeSet<u64>;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Restores {
     pub found: Ids,
-    /// Those of which the operator has said that they lost nothing.
+    /// The restores of which the operator has said that they lost nothing.
     pub resumed: Ids,
-    /// Those since which the relay has had a neighbour.
+    /// The restores since which the relay has had a neighbour.
     pub heard: Ids,
-    /// Those that a rotation has followed.
+    /// The restores that a rotation has followed.
     pub rotated: Ids,
-    /// Those that a publication of the class has followed.
+    /// For each class, the restores that one of its publications has followed.
     pub published: BTreeMap<ClassName, Ids>,
     /// The latest epoch in which a restored issuer without a shared store has heard a heartbeat of one that has.
     #[serde(default)]

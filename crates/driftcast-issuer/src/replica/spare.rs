@@ -33,7 +33,7 @@ impl From<File<format2::State>> for File<State> {
 
 pub(crate) struct Spare {
     pub state: Found<State>,
-    /// It is not the file that was written, so the original may have gone on since.
+    /// Whether this is another file than the one that was written. The original may have gone on since.
     pub is_copy: bool,
     /// Both files hold the state.
     pub is_whole: bool,

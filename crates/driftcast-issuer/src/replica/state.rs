@@ -32,12 +32,12 @@ pub(crate) struct State {
     pub rotations: BTreeSet<u32>,
     /// The epochs that began with a revocation. A release from before one counts only if the newest root upholds it.
     pub revocations: BTreeSet<u32>,
-    /// Those of them in which the operator did not ask to overrule what the log may lack.
+    /// The revocations in which the operator did not ask to overrule what the log may lack.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub plain_revocations: BTreeSet<u32>,
     /// The epochs for which two different roots are known.
     pub twins: BTreeSet<u32>,
-    /// Those roots, as far as they are known. Earlier programs kept only the epochs.
+    /// The twin roots themselves, as far as they are known. Earlier programs kept only their epochs.
     #[serde(default)]
     pub twin_roots: TwinRoots,
     #[serde(default)]
@@ -49,10 +49,11 @@ pub(crate) struct State {
     /// When decisions came into a shared store. Only that store's replica counts, so these are not merged.
     #[serde(default, with = "packed")]
     pub arrivals: ByClass,
-    /// The same, by the wall clocks of the machines that wrote there.
+    /// When decisions came into a shared store, by the wall clocks of the machines that wrote there.
     #[serde(default, with = "packed")]
     pub wall_arrivals: ByClass,
-    /// These too are the shared store's to give out, and are not merged.
+    /// The versions that each machine may use while it is cut off. Only the shared store gives them out, so they are
+    /// not merged.
     #[serde(default, with = "packed")]
     pub lanes: Lanes,
     pub log: Log,

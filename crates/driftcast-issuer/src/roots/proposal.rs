@@ -17,11 +17,11 @@ use crate::naming::DecisionName;
 use crate::stamp::stamp;
 use crate::{IssuerError, Result};
 
-/// Every program signs this, and may drop its [`Terms`].
+/// The format of a proposal that every program signs. An earlier one may drop its [`Terms`].
 const PLAIN_FORMAT: u32 = 1;
-/// The same, for terms that must not be dropped. Earlier programs refuse it.
+/// The format of a proposal whose terms must not be dropped. Earlier programs refuse it.
 const BINDING_FORMAT: u32 = 2;
-/// The same, for a root with fields, which an earlier program would leave out of what it signs.
+/// The format of a proposal for a root with fields, which an earlier program would leave out of what it signs.
 const FIELDS_FORMAT: u32 = 3;
 
 /// A root that is not in force yet.

@@ -13,7 +13,7 @@ const END: u8 = 0;
 const BASE64: u8 = 1;
 const DEFLATE: u8 = 2;
 
-/// Enough for a compressed list in a signed token in a compressed archive.
+/// Wrappers are taken off to this depth. It is enough for a compressed list in a signed token in a compressed archive.
 const MAX_DEPTH: usize = 4;
 /// Starting on a stretch takes about as long as this much content, so a file of false starts is bounded too.
 const BYTES_PER_ATTEMPT: usize = 512;

@@ -39,7 +39,7 @@ struct Exactly {
 pub enum Saved {
     Missing,
     Intact(Settings),
-    /// Or unreadable. It has the floor that the file names, if that much can be made out.
+    /// The file is damaged or unreadable. This has the floor that it names, if that much can be made out.
     Damaged(Option<PathBuf>),
 }
 

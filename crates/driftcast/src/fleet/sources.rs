@@ -25,7 +25,7 @@ const MAX_COMPLAINT_CHARS: usize = 120;
 /// A source's name, and its counts or why it gave none.
 pub type Answer = (String, Result<Coverage>);
 
-/// One that is named twice is asked once.
+/// Asks each source for its counts. A source that is named twice is asked once.
 pub fn ask_all(named: &[String]) -> Result<Vec<Answer>> {
     ensure!(named.len() <= MAX_SOURCES, "--from may be given at most {MAX_SOURCES} times");
     let (mut sources, mut seen) = (named.iter().map(|text| locate(text)).collect::<Result<Vec<_>>>()?, BTreeSet::new());

@@ -14,7 +14,8 @@ use crate::statement::Statement;
 
 /// The first wait before a node shows something again unasked. It doubles, so there are only a few repeats in an epoch.
 const FIRST_PAUSE_US: u64 = 60_000_000;
-/// The same for roots, which get a few tries within a short contact.
+/// The first wait before a node shows its roots again. It is short, so that they get a few tries within a short
+/// contact.
 const FIRST_ROOT_PAUSE_US: u64 = 4_000_000;
 /// A statement that fails this long after the last one may come from a new neighbour, so the waits start again.
 const LULL_US: u64 = 300_000_000;

@@ -158,7 +158,7 @@ impl Rest {
 pub struct Claim {
     /// The serial of its digest, or 0.
     serial: u32,
-    /// The same for its urgent versions, where that is higher. A spent budget pays for no other statements.
+    /// The serial of its digest of urgent versions, where that is higher. A spent budget pays for no other statements.
     urgent_serial: u32,
     gaps: Gaps,
     /// Whether it has told its gaps, and so will tell of any change.

@@ -504,7 +504,8 @@ fn tidy(shown: &[ClassName], storage: &dyn Storage) -> Result<bool, StorageError
     withdrawn.and(storage.mend())
 }
 
-/// One that is missing is left to [`tidy`], since it may only be waiting for its write.
+/// Finds the releases whose files are damaged. A missing file is left to [`tidy`], since it may only be waiting for its
+/// write.
 fn examine_releases(releases: &[Release], storage: &dyn Storage) -> Outcome {
     let is_damaged = |release: &&Release| {
         storage.read(&Key::of_release(release), None).is_ok_and(|it| it != release.statement().to_bytes())

@@ -17,8 +17,8 @@ use crate::{ClassName, memory};
 /// How many [`Lane::Compute`] jobs on blocks run at once, since each keeps a block's scratch space. Those on whole
 /// bundles can take many seconds, so they are counted apart, and the urgent ones among them apart again.
 pub const COMPUTE_WORKERS: usize = 2;
-/// Beyond those, jobs are given out until they come to this much. A job on a small block takes about as long as the
-/// trip through the node's thread that starts the next, and a driver with more cores can run several.
+/// Beyond [`COMPUTE_WORKERS`], jobs are given out until they come to this much. A job on a small block takes about as
+/// long as the trip through the node's thread that starts the next, and a driver with more cores can run several.
 const COMPUTE_AHEAD_BYTES: u64 = 2_000_000;
 const MAX_COMPUTE_JOBS: usize = 8;
 /// Work on a payload or bundle of this size takes milliseconds, and must not wait behind work that takes seconds.

@@ -11,7 +11,7 @@ use crate::{ClassId, Uptime, Version};
 
 /// A refusal may have had a cause that the free room does not show, so it counts for only this long.
 const REMEMBERED_US: u64 = 3_600_000_000;
-/// The same for urgent work, which is worth some wear.
+/// A refusal of urgent work counts for only this long, since such work is worth some wear of the flash.
 const URGENT_REMEMBERED_US: u64 = 60_000_000;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

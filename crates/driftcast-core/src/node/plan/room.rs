@@ -58,7 +58,7 @@ pub struct Room<'a> {
     pub(super) setbacks: &'a Setbacks,
     cap_bytes: u64,
     memory_bytes: u64,
-    /// Those that are whole or have room to become so.
+    /// The payloads that are whole or have room to become so.
     pub admitted: BTreeMap<PayloadId, (PayloadSpec, ClassId)>,
     /// Partial ones that stay as they are, with the room that each takes.
     pub frozen: BTreeMap<PayloadId, u64>,

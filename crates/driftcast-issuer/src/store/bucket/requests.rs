@@ -88,7 +88,7 @@ impl HttpService for Requests {
     }
 }
 
-/// Of a kind that the S3 library does not try again.
+/// An error of a kind that the S3 library does not try again.
 fn failure(cause: String) -> HttpError {
     HttpError::new(HttpErrorKind::Unknown, io::Error::other(cause))
 }

@@ -193,12 +193,12 @@ impl Gateway {
         self.seats.next_waiting(&self.shared)
     }
 
-    /// The same for any idle row.
+    /// Any idle row. It must be given a link, or be deferred or unseated.
     pub fn next_idle(&mut self) -> Option<(Target, Guest)> {
         self.seats.next_idle(&self.shared)
     }
 
-    /// The same for the target's row, if it has one.
+    /// The target's row, if it has one. It must be given a link, or be deferred or unseated.
     pub fn seat(&self, target: Target) -> Option<Guest> {
         seats::with_row(&self.shared, target, |row| Guest::seat(row, Traffic::Urgent))
     }

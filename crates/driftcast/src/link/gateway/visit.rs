@@ -22,7 +22,7 @@ const CURIOUS_LINKS: usize = 1_024;
 const REPAIR_FRAMES: usize = 3;
 /// The most symbols that answer one report without a window. It is TCP's first window.
 const SERVED_BYTES: usize = 14_000;
-/// They are sent at once, so the rates of both ends must carry them in this time.
+/// The symbols that answer a report are sent at once, so the rates of both ends must carry them in this time.
 const BURST_US: u64 = 200_000;
 /// Each answer uses up at least this much of a guest's stock, so that one whose path drops them soon gets a link.
 const LEAST_SERVED_LEAVES: u32 = 64;

@@ -451,7 +451,7 @@ impl Peer {
         link
     }
 
-    /// One that cannot be sent counts as lost.
+    /// Sends a frame of the transport's own. One that cannot be sent counts as lost.
     fn send_control(&self, wiring: &mut Wiring, port: &mut Port, frame: &[u8], traffic: Traffic) {
         let _ = port.send(wiring, self.target(), frame, traffic);
     }

@@ -22,7 +22,8 @@ const LEAST_RATE: f64 = 0.000_5;
 const SMALL_FRAMES: f64 = 64.0;
 /// Loss that ends slow start, on top of what would count as congestion later.
 const SLOW_START_LOSS: f64 = 0.1;
-/// The same for the probing that follows, as in BBR version 2: this share, and this many frames.
+/// The loss that ends the probing after slow start, as in BBR version 2. It is this share, plus the next constant's
+/// number of frames.
 const PROBING_LOSS: f64 = 0.02;
 const PROBING_LOSS_FRAMES: f64 = 2.0;
 /// Outside slow start the pace is this much above a window for each round trip. It is also the usual largest step.

@@ -50,11 +50,11 @@ pub struct Served {
 
 /// What is being served.
 struct Shelf {
-    /// With its tag.
+    /// The head's file, with its tag.
     head: watch::Sender<Option<(String, Bytes)>>,
     files: Mutex<BTreeMap<String, File>>,
     minted: Minted,
-    /// Of bodies alone.
+    /// The bytes of the bodies that have been sent, without their headers.
     sent_bytes: AtomicU64,
 }
 

@@ -80,8 +80,8 @@ impl HookArgs {
 pub(super) struct Hooks(watch::Sender<HookArgs>);
 
 impl Hooks {
-    /// They have a thread of their own, since their records and programs may be on a disk that has stalled.
-    /// It ends when the daemon begins to stop, and so do the runs that are under way.
+    /// Starts the hooks on a thread of their own, since their records and programs may be on a disk that has stalled.
+    /// The thread ends when the daemon begins to stop, and so do the runs that are under way.
     pub fn start(args: HookArgs, device: Device) -> io::Result<(Self, JoinHandle<()>)> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let ((sender, args), mut active) = (watch::channel(args), device.active.clone());
