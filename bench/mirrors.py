@@ -10,81 +10,51 @@ import json
 import os
 import random
 import re
-import resource
 import select
 import socket
 import statistics
 import subprocess
-import sys
-import tempfile
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-ORIGIN, CACHE, STATIC, PLAIN_CACHE, OPA = 8080, 8443, 8444, 8081, 8181
+from loopback import (
+    CACHE,
+    ORIGIN,
+    PLAIN_CACHE,
+    STATIC,
+    Site,
+    enter_own_network,
+    run,
+    wait_until,
+)
+
+OPA = 8181
 MONTH_S = 30 * 86_400
-NGINX = """daemon off; user root; worker_processes 4; pid pid; error_log stderr;
-events { worker_connections 10000; }
-http {
-    client_body_temp_path tmp; proxy_temp_path tmp; fastcgi_temp_path tmp; uwsgi_temp_path tmp; scgi_temp_path tmp;
-    log_format asked '$request_uri $http_range'; access_log asked asked; server_tokens off;
-    ssl_certificate own.pem; ssl_certificate_key key.pem; ssl_protocols TLSv1.3; keepalive_time 24h;
-    proxy_cache_path cache keys_zone=fleet:1m;
-    server {
-        listen 8443 ssl; listen 8081 reuseport backlog=10000;
-        location /fleet/ {
-            proxy_pass http://127.0.0.1:8080/; proxy_read_timeout 11m; proxy_cache fleet; proxy_cache_use_stale updating;
-            proxy_cache_min_uses 0; proxy_cache_lock on; proxy_cache_lock_timeout 11m; proxy_cache_lock_age 11m;
-        }
-    }
-    server { listen 8444 ssl; root .; expires 1s; }
-}"""
-
-
-def run(*words: object) -> str:
-    return subprocess.run([str(word) for word in words], check=True, capture_output=True, text=True).stdout
-
-
-def wait_until(is_so: Callable[[], object]) -> None:
-    deadline = time.monotonic() + 120
-    while not is_so():
-        assert time.monotonic() < deadline, "gave up waiting"
-        time.sleep(0.002)
 
 
 def ip_bytes(port: int) -> int:
     return int(json.loads(run("nft", "-j", "list", "counter", "ip", "count", f"p{port}"))["nftables"][1]["counter"]["bytes"])
 
 
-class Fleet:
+class Fleet(Site):
     """An issuer that serves a mirror and keeps one in a directory, with nginx in front of both."""
 
     def __init__(self, program: Path, stack: contextlib.ExitStack, classes: int) -> None:
-        self.program, self.stack, self.edits = program, stack, itertools.count()
-        stack.enter_context(contextlib.chdir(stack.enter_context(tempfile.TemporaryDirectory())))
+        super().__init__(stack)
+        self.program, self.edits = program, itertools.count()
         self.random = random.Random(1)
         # 4 MB once it is compressed, as a list of random ids is.
         self.ids = [self.random.randbytes(20).hex() for _ in range(180_000)]
-        new = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes"
-        own = "-addext basicConstraints=CA:FALSE -addext subjectAltName=IP:127.0.0.1 -CA ca.pem -CAkey ca.key"
-        run(*f"{new} -subj /CN=root -keyout ca.key -out ca.pem".split())
-        run(*f"{new} -subj /CN=mirror {own} -keyout key.pem -out own.pem".split())
         run(program, "issuer", "init", "issuer")
         for number in range(1, classes):
             Path("bundle").write_bytes(self.random.randbytes(500))
             run(program, "issuer", "publish", "issuer", f"class-{number}", "bundle")
         self.edit()
         self.publish()
-        Path("nginx.conf").write_text(NGINX)
-        self.start("nginx", "-e", "stderr", "-p", Path.cwd(), "-c", "nginx.conf")
+        self.start_nginx()
         self.start(program, "issuer", "run", "issuer", "--serve", f"127.0.0.1:{ORIGIN}", "--mirror", "fleet")
         time.sleep(5)
-
-    def start(self, *words: object) -> subprocess.Popen[bytes]:
-        with open("log", "a") as log:
-            process = self.stack.enter_context(subprocess.Popen([str(word) for word in words], stdout=log, stderr=log))
-        self.stack.callback(process.terminate)
-        return process
 
     def edit(self) -> None:
         """Adds ids of 400 random bytes, in one place."""
@@ -282,12 +252,7 @@ def main() -> None:
     parser.add_argument("rows", nargs="*", help=f"any of {', '.join(rows)}")
     parser.add_argument("--speed", type=int, default=40, help="how much faster than real time an idle hour passes")
     arguments = parser.parse_args()
-    if os.getpid() != 1:
-        os.execvp("unshare", ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc", sys.executable, *sys.argv])
-    for name in [name for name in os.environ if name.lower().endswith("_proxy")]:
-        del os.environ[name]
-    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-    run("ip", "link", "set", "lo", "up", "mtu", 1500, "gso_max_size", 1500)
+    enter_own_network()
     run("nft", "add table ip count; add chain ip count out { type filter hook output priority 0; }")
     for port in (ORIGIN, CACHE, STATIC):
         rules = "".join(f"; add rule ip count out tcp {end} {port} counter name p{port}" for end in ("sport", "dport"))
