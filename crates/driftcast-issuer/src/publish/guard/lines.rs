@@ -9,6 +9,8 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 use std::iter::successors;
 
+use super::words::{DIGITS, Word, is_digit, read, unescape, word_from, words_from};
+
 /// A shorter word starts no run of long lines, and ends the one that it is part of.
 const MIN_LINE_CHARS: usize = 16;
 /// How far a line may start from the end of the one before.
@@ -20,62 +22,6 @@ pub(super) const MIN_BASE64_CHARS: usize = 64;
 
 /// Of that many digits 26 are capitals on average. Prose and names have far fewer than this.
 const MIN_CAPITALS: u32 = 16;
-
-/// The standard digit for each byte that is a digit of either alphabet, and zero for the others.
-const DIGITS: [u8; 256] = {
-    let (mut digits, mut byte) = ([0; 256], 0u8);
-    while byte.is_ascii() {
-        digits[byte as usize] = match byte {
-            b'+' | b'-' => b'+',
-            b'/' | b'_' => b'/',
-            _ if byte.is_ascii_alphanumeric() => byte,
-            _ => 0,
-        };
-        byte += 1;
-    }
-    digits
-};
-
-fn is_digit(byte: u8) -> bool {
-    DIGITS[usize::from(byte)] != 0
-}
-
-/// The first character of `bytes`, which JSON, XML or a URL may have escaped, and how many bytes it takes.
-fn unescape(bytes: &[u8]) -> Option<(u8, usize)> {
-    let number = |at: usize, len: usize, radix| {
-        let character = u8::from_str_radix(str::from_utf8(bytes.get(at..at + len)?).ok()?, radix).ok();
-        character.filter(u8::is_ascii).map(|character| (character, at + len))
-    };
-    let entity = |at: usize, radix| {
-        let len = bytes[at..].iter().take(5).position(|byte| *byte == b';')?;
-        number(at, len, radix).map(|(character, len)| (character, len + 1))
-    };
-    let escaped = match bytes {
-        [b'%', ..] => number(1, 2, 16),
-        [b'&', b'#', b'x' | b'X', ..] => entity(3, 16),
-        [b'&', b'#', ..] => entity(2, 10),
-        [b'\\', ..] => {
-            // JSON in JSON doubles the backslashes.
-            let at = bytes.iter().take(16).take_while(|byte| **byte == b'\\').count();
-            match bytes.get(at) {
-                Some(b'n' | b'r' | b't') => Some((b'\n', at + 1)),
-                Some(b'/') => Some((b'/', at + 1)),
-                Some(b'u') => number(at + 1, 4, 16),
-                _ => None,
-            }
-        }
-        _ => None,
-    };
-    escaped.or(bytes.first().map(|byte| (*byte, 1)))
-}
-
-/// Digits with nothing between them.
-#[derive(Clone, Copy)]
-struct Word {
-    start: usize,
-    end: usize,
-    digits: usize,
-}
 
 /// What words look like that have the same bytes between them.
 #[derive(Clone, Copy, Default)]
@@ -126,13 +72,17 @@ impl<'a> Text<'a> {
 
     /// [`Self::next_run`], for short lines.
     pub fn next_narrow_run(&mut self, digits: &mut Vec<u8>) -> Option<Run> {
-        let mut words = successors(self.word_from(self.at, usize::MAX), |word| self.word_from(word.end, usize::MAX));
+        let mut words = words_from(self.bytes, self.at);
         let mut ahead: VecDeque<_> = words.by_ref().take(2 * (MAX_GAP_WORDS + 1)).collect();
         loop {
             ahead.extend(words.next());
             let first = ahead.pop_front()?;
             for between in 0..=MAX_GAP_WORDS {
                 let (Some(&second), Some(&third)) = (ahead.get(between), ahead.get(2 * between + 1)) else { break };
+                // In noise the gaps' lengths are often equal, and their first bytes seldom, so this branch is predictable.
+                if self.bytes[first.end] != self.bytes[second.end] {
+                    continue;
+                }
                 let gap = &self.bytes[first.end..second.start];
                 if third.start - second.end != gap.len() || !self.bytes[second.end..].starts_with(gap) {
                     continue;
@@ -173,7 +123,7 @@ impl<'a> Text<'a> {
         successors(Some(first), move |line| {
             let is_whole = line.start == first.start || width.is_none_or(|width| line.digits == width);
             let goes_on = is_whole && self.bytes[line.end..].starts_with(gap);
-            goes_on.then_some(line.end + gap.len()).and_then(|at| self.word_from(at, at))
+            goes_on.then_some(line.end + gap.len()).and_then(|at| word_from(self.bytes, at, at))
         })
     }
 
@@ -195,7 +145,7 @@ impl<'a> Text<'a> {
             };
             match &self.bytes[line.start..line.end] {
                 plain if plain.len() == line.digits => count(plain),
-                _ => _ = self.read(line.start, count),
+                _ => _ = read(self.bytes, line.start, count),
             }
             (last, most_capitals) = (line, most_capitals.max(capitals.count_ones()));
         }
@@ -212,7 +162,7 @@ impl<'a> Text<'a> {
     }
 
     fn append(&self, line: Word, digits: &mut Vec<u8>) {
-        self.read(line.start, |plain| digits.extend(plain.iter().map(|byte| DIGITS[usize::from(*byte)])));
+        read(self.bytes, line.start, |plain| digits.extend(plain.iter().map(|byte| DIGITS[usize::from(*byte)])));
     }
 
     fn first_line(&mut self) -> Option<Word> {
@@ -222,7 +172,7 @@ impl<'a> Text<'a> {
             while let Some(last) = self.bytes.get(self.at..self.at + MIN_LINE_CHARS)?.iter().rposition(is_foreign) {
                 self.at += last + 1;
             }
-            let word = self.word_from(self.at, self.bytes.len())?;
+            let word = word_from(self.bytes, self.at, self.bytes.len())?;
             self.at = word.end;
             if word.digits >= MIN_LINE_CHARS && self.has(word, u8::is_ascii_uppercase) {
                 return Some(word);
@@ -237,11 +187,11 @@ impl<'a> Text<'a> {
             return None;
         }
         let same_gap = rest.starts_with(gap).then_some(line.end + gap.len());
-        if let Some(next) = same_gap.and_then(|at| self.word_from(at, at)) {
+        if let Some(next) = same_gap.and_then(|at| word_from(self.bytes, at, at)) {
             return Some(next);
         }
-        let word_from = |at| self.word_from(at, line.end + MAX_GAP_BYTES);
-        let near = || successors(word_from(line.end), |word| word_from(word.end));
+        let word_near = |at| word_from(self.bytes, at, line.end + MAX_GAP_BYTES);
+        let near = || successors(word_near(line.end), |word| word_near(word.end));
         let lead = |word: &Word| self.bytes[..word.start].last().unwrap_or(&b'\n');
         let is_line = |word: &Word| {
             word.digits == line.digits
@@ -250,31 +200,6 @@ impl<'a> Text<'a> {
         };
         // Whatever follows the end of an encoding does no harm, so a doubtful last line is kept.
         near().find(is_line).or_else(|| near().find(|word| self.has(*word, u8::is_ascii_alphanumeric)))
-    }
-
-    /// The first word that starts from `at` to `latest`.
-    fn word_from(&self, mut at: usize, latest: usize) -> Option<Word> {
-        while at <= latest {
-            match unescape(&self.bytes[at..])? {
-                (character, _) if is_digit(character) => return Some(self.read(at, |_| ())),
-                (_, len) => at += len,
-            }
-        }
-        None
-    }
-
-    /// Gives `take` the word at `start`, part by part and without escapes.
-    fn read(&self, start: usize, mut take: impl FnMut(&[u8])) -> Word {
-        let mut word = Word { start, end: start, digits: 0 };
-        loop {
-            let rest = &self.bytes[word.end..];
-            let plain = rest.iter().take_while(|byte| is_digit(**byte)).count();
-            take(&rest[..plain]);
-            (word.end, word.digits) = (word.end + plain, word.digits + plain);
-            let Some((digit, len)) = unescape(&rest[plain..]).filter(|(it, _)| is_digit(*it)) else { return word };
-            take(&[digit]);
-            (word.end, word.digits) = (word.end + len, word.digits + 1);
-        }
     }
 
     fn has(&self, word: Word, is_wanted: impl Fn(&u8) -> bool) -> bool {

@@ -11,6 +11,7 @@ mod private_keys;
 mod streams;
 #[cfg(test)]
 mod tests;
+mod words;
 
 use driftcast_format::ClassName;
 

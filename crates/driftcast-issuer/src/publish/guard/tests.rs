@@ -358,3 +358,16 @@ fn a_new_class_that_looks_like_an_old_one_needs_a_flag() {
         assert_eq!(verdict(class, b"x", None, Allow::default()), Ok(()), "{class}");
     }
 }
+
+#[test]
+fn words_that_are_read_off_a_mask_are_those_that_are_sought_byte_by_byte() {
+    let parts = ["A", "z9", "-", " ", "\n", "\0", "é", ";", "%2B", "%0A", "%", "&#43;", "&", r"\/", r"\\n", r"\u002f"];
+    let mut rng = fastrand::Rng::with_seed(1);
+    for _ in 0..5000 {
+        let kinds = rng.usize(1..=parts.len());
+        let text: String = (0..rng.usize(..300)).map(|_| parts[rng.usize(..kinds)]).collect();
+        let next = |at| words::word_from(text.as_bytes(), at, usize::MAX);
+        let sought = Vec::from_iter(std::iter::successors(next(0), |word| next(word.end)));
+        assert_eq!(Vec::from_iter(words::words_from(text.as_bytes(), 0)), sought, "{text:?}");
+    }
+}
