@@ -3,6 +3,8 @@
 //! This is file carving: a compressed stream is known by its signature wherever it starts. So tar, cpio, ar and
 //! every other archive that stores its members as they are needs no parser.
 
+use rayon::prelude::*;
+
 use super::Refusal;
 use super::encodings::{Decoded, ENCODINGS};
 use super::streams::{Flaw, SIGNATURES, Unpacked, unpack};
@@ -76,8 +78,9 @@ impl Search {
             }
         }
         let whole = &bytes[..cut_at];
-        for (name, decode) in ENCODINGS {
-            let Decoded { readings, open_at, is_layer } = decode(whole, is_last);
+        let decoded: Vec<_> = ENCODINGS.par_iter().map(|(name, decode)| (name, decode(whole, is_last))).collect();
+        // The readings take turns, so only one decoder holds memory, and the same refusal always comes first.
+        for (name, Decoded { readings, open_at, is_layer }) in decoded {
             for reading in readings {
                 // The next piece overlaps this one, so it needs all of an open run only for a stream inside that.
                 if self.descend(name, &reading, open_at.is_none(), depth + usize::from(is_layer))? < reading.len() {

@@ -13,7 +13,7 @@ use super::lines::{MIN_BASE64_CHARS, Run, Text};
 /// What the encoded runs in some bytes may mean.
 pub(super) struct Decoded {
     /// Each has all the runs, joined.
-    pub readings: Box<dyn Iterator<Item = Vec<u8>>>,
+    pub readings: Box<dyn Iterator<Item = Vec<u8>> + Send>,
     /// Where the last run starts, if it may go on in the next piece of the stream.
     pub open_at: Option<usize>,
     /// Whether the readings count towards the limit on layers.
