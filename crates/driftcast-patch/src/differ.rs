@@ -5,7 +5,7 @@
 use super::coder::Numbers;
 use super::matcher::{Edit, Index};
 use super::script::{self, Literals, MAX_MODELLED_BYTES};
-use super::{fixes, prefixed, shorter, whole};
+use super::{fixes, joined, prefixed, shorter, whole};
 
 /// The rival forms of a patch this long each get a thread.
 const THREADED_BYTES: usize = 1 << 14;
@@ -58,7 +58,7 @@ pub(super) fn diff_within(old: &[u8], new: &[u8], max_len: usize) -> Option<Vec<
         ..THREADED_BYTES => rivals.map(|rival| rival()),
         _ => std::thread::scope(|scope| {
             let threads = rivals.map(|rival| scope.spawn(rival));
-            threads.map(|thread| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+            threads.map(joined)
         }),
     };
     patches.into_iter().flatten().reduce(shorter).filter(fits)

@@ -95,6 +95,11 @@ pub fn diff(old: &[u8], new: &[u8]) -> Vec<u8> {
     }
 }
 
+/// Whether `patch` works inside base64 or compression. [`diff`] makes such a patch only if applying it gave `new`.
+pub fn is_wrapped(patch: &[u8]) -> bool {
+    patch.first() == Some(&FORM_WRAPPED)
+}
+
 /// Applies a patch to `old`, producing at most `max_len` bytes.
 pub fn apply(old: &[u8], patch: &[u8], max_len: usize) -> Result<Vec<u8>, PatchError> {
     match patch {
@@ -113,7 +118,6 @@ pub fn apply_all(old: Bytes, patches: &[&[u8]], max_len: usize) -> Result<Bytes,
 /// As [`apply_all`], with a choice of tables.
 #[doc(hidden)]
 pub fn apply_all_with(old: Bytes, patches: &[&[u8]], max_len: usize, tables: Tables) -> Result<Bytes, PatchError> {
-    let is_wrapped = |patch: &[u8]| patch.first() == Some(&FORM_WRAPPED);
     let mut runs = patches.chunk_by(|a, b| is_wrapped(a) && is_wrapped(b)).peekable();
     let mut bundle = old;
     while let Some(run) = runs.next() {
@@ -205,6 +209,10 @@ pub fn decompress_shared(bytes: &Bytes, max_len: usize) -> Result<Bytes, PatchEr
 #[doc(hidden)]
 pub fn stored(checkpoint: &Blob) -> Option<Blob> {
     (checkpoint.slice(0..1).to_bytes().ok()? == [FORM_STORED][..]).then(|| checkpoint.slice(1..u64::MAX))
+}
+
+fn joined<T>(thread: std::thread::ScopedJoinHandle<'_, T>) -> T {
+    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
 fn shorter(a: Vec<u8>, b: Vec<u8>) -> Vec<u8> {

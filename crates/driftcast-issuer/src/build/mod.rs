@@ -100,7 +100,10 @@ pub(crate) fn build(site: &Site<'_>, bundle: &Bytes, progress: &dyn Fn(Stage)) -
     // The earlier steps were replayed before they were signed, and cost milliseconds each.
     let arrives = || {
         let patches = |start: &Start<'_>| {
-            log::replay(start.old.clone(), &start.step, bundle.len() as u64).is_ok_and(|patched| patched == bundle)
+            // The differ has applied such a patch already, which takes as long as compressing the bundle twice.
+            log::patches(&start.step).flatten().any(patch::is_wrapped)
+                || log::replay(start.old.clone(), &start.step, bundle.len() as u64)
+                    .is_ok_and(|patched| patched == bundle)
         };
         start.is_none_or(patches)
             && (start.is_some_and(|start| material.extends(&start.material))

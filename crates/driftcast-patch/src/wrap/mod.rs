@@ -13,7 +13,7 @@ mod tests;
 
 use std::borrow::Cow;
 
-use super::{FORM_WRAPPED, PatchError, apply_plain, differ, memory_to_apply, take, whole};
+use super::{FORM_WRAPPED, PatchError, apply_plain, differ, joined, memory_to_apply, take, whole};
 use driftcast_base::{MAX_BUNDLE_BYTES, encoding};
 use library::Settings;
 pub use library::Tables;
@@ -78,7 +78,11 @@ pub(super) fn diff(old: &[u8], new: &[u8]) -> Option<Patch> {
         Some(content) => Settings::find(new, content)?,
         None => (Settings::None, 0),
     };
-    let (from, to) = (unwrap_old(old), unwrap(new, content.as_deref()));
+    let (from, to) = std::thread::scope(|scope| {
+        let from = scope.spawn(|| unwrap_old(old));
+        let to = unwrap(new, content.as_deref());
+        (joined(from), to)
+    });
     if from.wrapped_bytes + to.wrapped_bytes == 0 {
         return None;
     }
@@ -90,10 +94,10 @@ pub(super) fn diff(old: &[u8], new: &[u8]) -> Option<Patch> {
         from.len() + memory_to_apply(from.len(), &inner, to.len()),
         copies * to.len() + library_bytes + new.len(),
     ];
-    drop((from, to));
+    drop(to);
     let bytes = seal(stages.into_iter().max()?, settings, &inner);
     let is_unrivalled = is_mostly_wrapped && bytes.len() < new.len() / 1024;
-    apply(old, &[&bytes], new.len(), Tables::Named)
+    apply_unwrapped(from, &[&bytes], new.len(), Tables::Named)
         .is_ok_and(|result| result == new)
         .then_some(Patch { bytes, is_unrivalled })
 }
@@ -141,7 +145,16 @@ pub(super) fn memory(mut body: &[u8], tables: Tables) -> Result<usize, PatchErro
 
 /// Applies wrapped patches in turn, and wraps only the last result.
 pub(super) fn apply(old: &[u8], patches: &[&[u8]], max_len: usize, tables: Tables) -> Result<Vec<u8>, PatchError> {
-    let (mut pieces, mut settings) = (unwrap_old(old).pieces, Settings::None);
+    apply_unwrapped(unwrap_old(old).pieces, patches, max_len, tables)
+}
+
+fn apply_unwrapped(
+    mut pieces: Vec<u8>,
+    patches: &[&[u8]],
+    max_len: usize,
+    tables: Tables,
+) -> Result<Vec<u8>, PatchError> {
+    let mut settings = Settings::None;
     for (index, mut patch) in patches.iter().copied().enumerate() {
         // Cancelled unwrapping leaves the wrong pieces, which no patch may build on.
         if driftcast_base::is_cancelled() {
