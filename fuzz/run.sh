@@ -16,7 +16,7 @@ jobs=()
 for target in "${targets[@]}"; do
     mkdir -p artifacts "corpus/$target"
     RAYON_NUM_THREADS=1 "target/$host/release/$target" "corpus/$target" -artifact_prefix="artifacts/$target-" \
-        -max_total_time="$seconds" -max_len=1024 -len_control=20 -timeout=60 2>"artifacts/$target.log" &
+        -max_total_time="$seconds" -max_len=1024 -len_control=20 -rss_limit_mb=512 -timeout=60 2>"artifacts/$target.log" &
     jobs+=($!)
 done
 

@@ -8,6 +8,7 @@ from itertools import accumulate, combinations, pairwise
 from typing import Any
 
 from .air import BUDGET_BYTES, STAMP_BITS
+from .clock import DAY_S
 from .doubts import Doubts
 from .knowledge import FOLLOW_S, Knowledge, is_urgent
 from .office import (
@@ -31,7 +32,8 @@ CLOCK_STEP_S = 1.0
 RETRY_S = 2.0
 # How long a publication without the bucket waits for a neighbour to take it.
 NEIGHBOUR_S = 30
-DAY_S = 86_400
+# Clocks that differ by more than this disagree.
+SKEW_S = 60
 ISSUERS = (ISSUER, STANDBY)
 # After these faults a budget's file is older than its spending, or gone.
 LOSE_BUDGET = ("wipe", "wipe_all", "restore", "restore_without_floor", "restore_with_floor")
@@ -322,6 +324,14 @@ def converges(history: History) -> Faults:
     for same in group(history.of["verdict"], "cls").values():
         if len({shown["version"] for shown in same}) > 1:
             yield "the issuer's machines disagree at the end", same
+    # Only the open bug of two fast clocks may need the operator.
+    for adopted in history.of["adopted"]:
+        node, by = adopted["node"], adopted["t0"]
+        own_s, issuers_s = (
+            max((one["error_s"] for one in history.wrong_clocks(nodes, by)), default=0) for nodes in ((node,), ISSUERS)
+        )
+        if not (own_s > DAY_S and issuers_s > SKEW_S and history.suffered(node, LOSE_FLOOR, 0, by)):
+            yield "a device waited until it was adopted", adopted
     # The end comes later than the limit, by as long as the later stages take.
     yield from (("not within ten minutes", settled) for settled in history.of["settled"] if settled["late"])
 
@@ -450,6 +460,14 @@ def publications_stand(history: History) -> Faults:
         is_revoked = any(history.suffered(node, ("revoke",), urgent["t0"], publish["t1"]) for node in ISSUERS)
         return is_revoked or not all(knowledge.are_in_order(urgent, one) for one in [publish, *others])
 
+    def repeats(shown: Event) -> Iterator[Event]:
+        """`revoke` signs each class again as urgent. If it signed this version, it is given as such a publication."""
+        for revoked in (one for one in history.of["keys-revoked"] if one["epoch"] == shown["version"] >> 40):
+            end = min((one["t1"] for one in faults if one["name"] == "revoke" and revoked["t1"] <= one["t1"]), default=revoked["t1"])
+            for original in history.published_as(shown):
+                if original["t0"] < revoked["t1"] and original["version"] != shown["version"]:
+                    yield original | {"node": revoked["node"], "flags": ["--urgent"], "t0": end, "t1": end}
+
     for publish in history.of["publish"]:
         during = [fault for fault in faults if fault["t0"] < publish["t1"] and publish["t0"] < fault["t1"]]
         rivals = (other for other in history.of["publish"] if other["cls"] == publish["cls"] and other is not publish)
@@ -471,15 +489,14 @@ def publications_stand(history: History) -> Faults:
                 and not history.bundles[one["cls"], one["sha"]]
                 and history.suffered(one["node"], ("rebuild",), one["t0"], publish["t1"])
             ]
-        # `revoke` signs each class again as urgent, and an issuer that has lost its floor since must refuse in any case.
-        repeats = (one for one in history.of["signed"] if any(one["version"] == shown["version"] for shown in named))
-        is_repeat = any(history.suffered(node, ("revoke",), one["t0"], one["t1"]) for one in repeats for node in ISSUERS)
+        repeated = [one for shown in named for one in repeats(shown)]
+        forgotten = [one for one in repeated if history.doubts.has_had_mishap(publish, since=one["t1"])]
         is_doubted = MAY_LACK in publish["error"] and not is_urgent(publish)
         causes = {
             OVERTAKEN: overlaps
             or any(not history.knowledge.are_in_order(one, publish) or is_undated(one, publish) for one in apart),
-            UNREVIEWED: (is_repeat and history.doubts.must_refuse(publish))
-            or (not is_urgent(publish) and any(is_unreviewed(one, publish) for one in apart)),
+            UNREVIEWED: (bool(repeated) and history.doubts.must_refuse(publish))
+            or (not is_urgent(publish) and any(is_unreviewed(one, publish) for one in apart + forgotten)),
             RESTORED: is_doubted and history.doubts.may_be_restored(publish),
             MISSED_EPOCH: is_doubted and history.doubts.may_have_missed_epoch(publish),
             UNDECIDED: is_doubted and history.doubts.may_be_undecided(publish),

@@ -6,7 +6,8 @@ import subprocess
 from pathlib import Path
 
 LIBRARY = Path(f"/usr/lib/{platform.machine()}-linux-gnu/faketime/libfaketimeMT.so.1")
-ERRORS_S = [0, 0, 5, -5, 90, -90, 2 * 86_400, -2 * 86_400]
+DAY_S = 86_400
+ERRORS_S = [0, 0, 5, -5, 90, -90, 2 * DAY_S, -2 * DAY_S]
 
 
 def keep_clocks_apart() -> None:

@@ -12,6 +12,7 @@ import zlib
 from pathlib import Path
 from typing import Any
 
+from .clock import DAY_S
 from .machine import Machine, Site
 from .office import STREAMS
 
@@ -45,6 +46,23 @@ class Device(Machine):
     def upgrade(self) -> None:
         super().upgrade()
         self.arguments += self.later_options
+
+    def waits_for_fast_clock(self, newest: dict[str, int]) -> bool:
+        """Whether it knows the newest versions, and withholds them because it takes every heartbeat for over a day old."""
+        status = self.read_status()
+        shown = [(status["classes"][cls], newest[cls]) for cls in self.classes] if status else []
+        return (
+            any(one["state"] == "waiting" for one, _ in shown)
+            and all(one["newest_version"] == version for one, version in shown)
+            and (status["heartbeat_age_s"] or 0) > DAY_S
+        )
+
+    def adopt(self) -> None:
+        began = time.time()
+        with self.switched_off(lose_power=False):
+            self.must("device", "adopt", self.data, "--floor", self.floor)
+        self.start()
+        self.record.add("adopted", began, node=self.name)
 
     def saw(self, via: str, cls: str, began: float, sha: str | None, **fields: Any) -> None:
         self.record.add("read", began, node=self.name, via=via, cls=cls, sha=sha, **fields)

@@ -1,9 +1,11 @@
 """Lies to add to a clean record, each with the claim that must catch it and the words of its complaint."""
 
 from collections.abc import Iterator
+from itertools import combinations
 
 from . import claims, remote_claims
 from .claims import ISSUERS, Claim, History
+from .clock import DAY_S
 from .office import (
     DRILLED,
     MAY_LACK,
@@ -88,6 +90,9 @@ def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     yield (claims.converges, "not the newest", [at(1, newest | {"version": old["version"]})])
     yield claims.converges, "not the newest", [at(1, status | {"state": "fetching"})]
     yield (claims.converges, "ten minutes", [history.of["settled"][0] | {"late": ["sensor"]}])
+    fast: list[Event] = [{"kind": "clock", "node": node, "error_s": error_s} for node, error_s in (("new-c", 2 * DAY_S), (ISSUER, 90))]
+    for causes in combinations([*fast, {"kind": "fault", "node": "new-c", "name": "lose_floor"}], 2):
+        yield (claims.converges, "adopted", [*(at(1, one) for one in causes), at(2, {"kind": "adopted", "node": "new-c"})])
     yield claims.hooks_run, "last hook", [at(1, newest | {"version": old["version"]})]
     yield claims.hooks_run, "out of order", [at(1, hook), at(2, hook | stale)]
     yield (claims.hooks_run, "before its bundle", [hook | {"file": old["sha"], "t0": 1, "t1": 2}])
@@ -116,6 +121,13 @@ def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     for cause in (RESTORED, f"{MISSED_EPOCH} 1 ended", UNDECIDED):
         yield (claims.publications_stand, "refused", [*reviews, at(5, refused | {"error": f"{cause}, {MAY_LACK}"})])
     no_floor = at(1, {"kind": "floor-replaced", "node": accepted["node"]})
+    # The refusal names what `revoke` signed, which the issuer either cannot have forgotten or has reviewed.
+    original = at(0, accepted | {"flags": [], "sha": "2" * 64})
+    repeat = [at(0, first), original, release | {"version": 90 << 40, "sha": original["sha"]}]
+    repeat += [at(1, {"kind": "keys-revoked", "node": accepted["node"], "epoch": 90})]
+    repeat += [at(4, refused | {"error": REFUSALS[0].format(90 << 40)})]
+    yield claims.publications_stand, "refused", repeat
+    yield claims.publications_stand, "refused", [*repeat, at(2, no_floor), at(3, review)]
     yield (claims.jobs_wait_for_review, "lost its floor", [no_floor, at(2, accepted | {"flags": []})])
     yield (claims.honest_delivery, "cannot have left", [*apart, rival | {"is_unsent": False, "is_warned": False}])
     yield (claims.honest_delivery, "gave up", [rival | {"cls": DRILLED[0], "is_unsent": True, "is_warned": False, "t1": last + 60}])
@@ -138,6 +150,7 @@ def remote_lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
         late = {"earlier": [], "has_rows": has_rows, "arrived_at": push["holds_at"] + wait_s}
         yield remote_claims.pushes_resume, "waited", [push | late]
     yield remote_claims.pushes_resume, "ten minutes", [push | {"earlier": [push["node"]], "arrived_at": None}]
+    yield remote_claims.fountain_is_heard, "no symbols", [history.of["remote"][0] | {"listeners": ["new-c"]}]
 
 
 def complaints(claim: Claim, words: str, events: list[Event]) -> int:

@@ -28,8 +28,8 @@ class Doubts:
         earlier = (one for one in self.stored if one["cls"] == publish["cls"] and ended < one["t0"] and one["t1"] < publish["t0"])
         return [one for one in earlier if noticed < one["t0"] or noticed == one["t1"]]
 
-    def has_had_mishap(self, publish: Event) -> bool:
-        return any(one["t0"] < publish["t1"] for one in self.mishaps)
+    def has_had_mishap(self, publish: Event, since: float = 0) -> bool:
+        return any(since < one["t0"] < publish["t1"] for one in self.mishaps)
 
     def may_be_restored(self, publish: Event) -> bool:
         return self.has_had_mishap(publish) and not self.since_mishaps(publish)

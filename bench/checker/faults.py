@@ -141,7 +141,11 @@ class Faults:
         self.aim()
         with self.machine.switched_off(lose_power=self.rng.random() < 0.5):
             self.machine.upgrade()
+            self.after_upgrade()
         self.come_back()
+
+    def after_upgrade(self) -> None:
+        """Before the new build has run."""
 
     def after_power_cut(self) -> None:
         """While nothing else runs on the machine."""
@@ -219,6 +223,7 @@ class DeviceFaults(Faults):
     machine: Device
     # Since when the floor may be one that the daemon had to begin.
     makeshift_since: float | None = None
+    has_lost_floor = False
 
     def deck(self) -> list[Fault]:
         own = [self.wipe, self.wipe_all, self.restore_without_floor, self.corrupt_running, self.old_parcel]
@@ -274,10 +279,21 @@ class DeviceFaults(Faults):
         waking.join()
 
     def replace(self, lost: list[Path], backup: Path | None = None, with_floor: bool = False) -> float:
-        if self.machine.floor in lost and not self.makeshift_since:
+        if self.machine.floor in lost:
+            self.has_lost_floor = True
+            if self.machine.program != self.machine.site.earlier:
+                self.expect_makeshift()
+        return super().replace(lost, backup, with_floor)
+
+    def after_upgrade(self) -> None:
+        """A floor that the earlier build has written again must be believed. If it has not, the new build finds it lost."""
+        if self.has_lost_floor and not any(self.machine.floor.glob("floor-?")):
+            self.expect_makeshift()
+
+    def expect_makeshift(self) -> None:
+        if not self.makeshift_since:
             self.makeshift_since = time.time()
             self.plan(self.rng.uniform(0, 10), self.enrol)
-        return super().replace(lost, backup, with_floor)
 
     def enrol(self) -> None:
         """The operator runs `init` only if status asks for it. Otherwise each start must have kept the bundles."""

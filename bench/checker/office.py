@@ -45,9 +45,10 @@ DRILLED = [f"drill-{number}" for number in range(7)]
 DRILL = Stream(2_000, 50, 0, 0, 0)
 # Every release of this class is urgent, so it must pass a spent budget.
 KEYS = "keys"
-# A slow beam sends a fountain only if this many small classes change.
 LISTS = {KEYS: Stream(3_000, 40, 6.0, 1.0, 0.0)} | {f"list-{n}": Stream(3_000, 400, 20.0, 0.1, 0.0) for n in range(8)}
-EVERY_STREAM = STREAMS | LISTS
+# A slow beam sends a fountain only if about this many small classes change.
+ZONES = {f"zone-{n}": Stream(200, 20, 120.0, 0.0, 0.0) for n in range(36)}
+EVERY_STREAM = STREAMS | LISTS | ZONES
 
 
 def fresh(size_bytes: int, rng: random.Random) -> bytes:

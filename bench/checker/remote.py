@@ -3,6 +3,7 @@
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
 from itertools import count, repeat
 
@@ -11,7 +12,7 @@ from .carrier import Carrier
 from .device import Device
 from .faults import DeviceFaults, Fault, Faults
 from .mirror import Mirror
-from .office import DRILLED, KEYS, LISTS
+from .office import DRILLED, KEYS, LISTS, ZONES
 from .pushes import SAVE_S, PushFaults
 from .record import ISSUER, WITNESS
 from .run import ALL, SMALL, Run
@@ -27,7 +28,7 @@ MESH = {
     **{gateway: (EVERY, 40) for gateway in GATEWAYS},
     **{truck: (CELLULAR, 2) for trucks in GATEWAYS.values() for truck in trucks},
     **{truck: ([KEYS], 24) for truck in BUDGETS},
-    **{truck: ([*LISTS, *DRILLED], 2) for truck in LISTENERS},
+    **{truck: ([*LISTS, *DRILLED, *list(ZONES)[::6]], 2) for truck in LISTENERS},
     **{truck: ([*ALL, KEYS], 24) for truck in READERS},
     "outpost": (SMALL, 2),
     WITNESS: (DRILLED, 2),
@@ -48,8 +49,8 @@ class RemoteRun(Run):
 
     def lay_out(self) -> None:
         air = self.air
-        self.record.add("remote")
-        self.streams = {cls: stream for cls, stream in self.streams.items() if cls != "atlas"} | LISTS
+        self.record.add("remote", listeners=LISTENERS)
+        self.streams = {cls: stream for cls, stream in self.streams.items() if cls != "atlas"} | LISTS | ZONES
         self.classes = [*self.streams, *(cls for cls in self.classes if cls in DRILLED)]
         self.carrier, self.mirror = Carrier(air), Mirror(self.site, air, self.own_rng())
         air.wire(ISSUER, "gate-c")
@@ -85,6 +86,13 @@ class RemoteRun(Run):
         while not self.over.wait(0.5):
             for truck, (budget_bytes, _) in BUDGETS.items():
                 self.record.add("bill", time.time(), node=truck, bytes=self.carrier.billed_bytes[truck], budget=budget_bytes)
+
+    def watch_fountain(self) -> None:
+        """A listener writes this file only when it has verified a fountain's symbols."""
+        while not self.over.wait(1):
+            for device in (one for one in self.devices if one.name in LISTENERS):
+                with device.in_use(), suppress(OSError):
+                    self.record.add("fountain", node=device.name, bytes=(device.data / "cache/node.fountain").stat().st_size)
 
     def hurt(self, duration_s: float) -> None:
         calm = threading.Event()
@@ -129,4 +137,5 @@ class RemoteRun(Run):
         for work in (self.carrier.carry, self.mirror.watch):
             self.spawn(partial(work, self.over))
         self.spawn(self.keep_billing)
+        self.spawn(self.watch_fountain)
         super().play(duration_s)

@@ -1,8 +1,9 @@
-"""The claims of docs/testing.md about gateways, mirrors and carriers' bills."""
+"""The claims of docs/testing.md about gateways, mirrors, carriers' bills and the slow beam."""
 
 from itertools import pairwise
 
-from .claims import DAY_S, LOSE_BUDGET, Claim, Faults, History, unsaved_budgets
+from .claims import LOSE_BUDGET, Claim, Faults, History, unsaved_budgets
+from .clock import DAY_S
 from .record import group
 
 KEEPALIVE_S = 50
@@ -12,6 +13,8 @@ CALL_S = 25
 HELD_SHARE, REFILL_SHARE = 0.3, 0.7
 # A truck cannot refuse the frames that are on their way, or the revocations that gateways push.
 UNASKED_SHARE = 0.1
+# This is about ten symbols of the slow beam's fountain.
+FOUNTAIN_BYTES = 2000
 
 
 def pushes_resume(history: History) -> Faults:
@@ -62,4 +65,11 @@ def budgets_cap_bills(history: History) -> Faults:
                 yield "more was billed than the budget allows", (first, bill)
 
 
-REMOTE_CLAIMS: list[Claim] = [pushes_resume, mirrors_stay_whole, budgets_cap_bills]
+def fountain_is_heard(history: History) -> Faults:
+    """Otherwise the other claims say nothing about the fountain."""
+    heard = {one["node"] for one in history.of["fountain"] if one["bytes"] > FOUNTAIN_BYTES}
+    listeners = {node for remote in history.of["remote"] for node in remote["listeners"]}
+    return (("a listener kept no symbols of a fountain", node) for node in sorted(listeners - heard))
+
+
+REMOTE_CLAIMS: list[Claim] = [pushes_resume, mirrors_stay_whole, budgets_cap_bills, fountain_is_heard]

@@ -37,6 +37,8 @@ NEWCOMERS = ["new-a", "new-b", "new-c"]
 NEVER_UPGRADED = ["gate-b", "truck-b", "outpost", "annex", *NEWCOMERS[:-1]]
 # The promise: ten minutes of contact with a holder.
 CONTACT_S = 600
+# Two heartbeats end the wait of a device whose clock was fast, unless it has the open bug. This is the time for four.
+ADOPT_S = 240
 
 
 class Run:
@@ -173,6 +175,9 @@ class Run:
             # A device that was cut off may have brought the issuer news of a conflict.
             if newest == (newest := ask()) and not waiting:
                 break
+            for device in waiting if time.time() > began + ADOPT_S else []:
+                if device.waits_for_fast_clock(newest):
+                    device.adopt()
             time.sleep(1)
         self.record.add("settled", began, stage=stage, late=[device.name for device in waiting])
         return newest
