@@ -1,16 +1,19 @@
-"""An issuer beams 30 classes of 200 KB at 4 kbit/s, and each has just grown by 400 bytes. A listener of 3f2bd40 has the versions before.
-Right: it has every change within ten minutes. With --control the beam has `capsules=off`.
+"""An issuer beams 44 classes of 200 KB at 4 kbit/s, and each has just grown by 400 bytes. A listener of 3f2bd40 has the versions before.
+Right: it has every change within ten minutes, beside a fountain. With --control the beam has `capsules=off`.
 Usage: fountain_starves_earlier_listener.py DRIFTCAST [--control], with DRIFTCAST_3F2BD40 set.  Exit 0: right; 1: fault; 2: could not test."""
 
 import os
+import socket
+import time
 
 from rigs import cluster
 from rigs.cluster import CONTROL, active, done, must, need, publish, start, until
 
+FOUNTAIN_PARTS = (0x08, 0x09)
 THIS, EARLIER = cluster.BIN, os.environ.get("DRIFTCAST_3F2BD40", "")
 need(os.path.isfile(EARLIER), "DRIFTCAST_3F2BD40 must name the earlier program")
 must("issuer init A --stamp-bits 4")
-bundles = {f"zone{n}": os.urandom(200_000) for n in range(30)}
+bundles = {f"zone{n}": os.urandom(200_000) for n in range(44)}
 for name, data in bundles.items():
     publish("A", name, data)
 must("issuer export A parcel")
@@ -24,5 +27,14 @@ need(until(lambda: not lacking(), 60), "the truck did not take its first bundles
 for name in bundles:
     bundles[name] += os.urandom(400)
     publish("A", name, bundles[name], "--urgent" if name == "zone29" else "")
-start("issuer run A --link=udp://127.0.0.1:0?peer=127.0.0.1:7600&direction=send&rate=4kbit&mtu=256" + "&capsules=off" * CONTROL)
-done(until(lambda: not lacking(), 600), f"the earlier program lacks {lacking()} of {len(bundles)} changes")
+air = socket.socket(type=socket.SOCK_DGRAM)
+air.bind(("127.0.0.1", 7500))
+air.settimeout(60)
+start("issuer run A --link=udp://127.0.0.1:0?peer=127.0.0.1:7500&direction=send&rate=4kbit&mtu=256" + "&capsules=off" * CONTROL)
+began, frames, fountain_frames = time.time(), 0, 0
+while lacking() and time.time() < began + 600:
+    frame = air.recv(65536)
+    air.sendto(frame, ("127.0.0.1", 7600))
+    frames, fountain_frames = frames + 1, fountain_frames + (frame[0] in FOUNTAIN_PARTS)
+need(CONTROL or fountain_frames, "the beam sent no fountain")
+done(not lacking(), f"the earlier program lacks {lacking()} of {len(bundles)} changes; the fountain had {fountain_frames} of {frames} frames")
