@@ -1,6 +1,6 @@
 # A clock that was once fast keeps a device without its floor waiting (open)
 
-- **Scripts:** `fast_clock_keeps_floorless_truck_empty`
+- **Scripts:** `fast_clock_keeps_floorless_truck_empty`, `two_fast_clocks_keep_floorless_truck_empty`
 - **Found by:** A model that recorded clients' requests.
 - **How it showed:** A truck's clock was an hour fast at its first start, and was then put right by hand. After it lost its floor, it
   waited through ten minutes of live heartbeats.
@@ -27,3 +27,5 @@
   devices' random numbers into a tree whose root the heartbeat signs. That would tell the runs apart at a fixed cost to the issuer, so there the claim holds only while devices send
   nothing towards it. It was not built, since the fault is a wait and never a wrong answer, and `device adopt` now ends it too.
   A third model's reading agrees: the two runs give a listening device the same inputs.
+- **A clock that was over a day fast** is believed again after two heartbeats, which took 65 s in the second script's control. It is not believed if the device has heard
+  a date that is over a minute later than the clock's new reading, since [such a date refutes the step](../clocks.md#a-second-reading-of-those-two-runs). An issuer that was once 90 s fast is enough.
