@@ -36,6 +36,11 @@ the third script carried 11.4 to 18.1 kB, and three of the second 228 to 246 kB.
 `--remote --earlier --seed 5` held all but `atomic_and_durable`, and by the logs that complaint is the checker's own. A beam's listener lost its floor under 3f2bd40, whose status
 does not ask for `init`, so the checker forgot the loss. After the upgrade, a start withdrew the bundle of that makeshift floor, as it should. The checker was not changed.
 
+## A revocation that cannot become active
+
+The last independent check found that the lock stayed open for as long as a check rejected one of the truck's own revocations. Other classes' revocations then spent it in three
+runs of three. A revocation with no room on disk or in memory did the same. None of these opens it now. The tests are `locked_reserve` and `rejected_revocation_unlocks_the_reserve`.
+
 ## Options that lost
 
 Only the first was built.

@@ -111,10 +111,9 @@ impl Node {
         catalog.classes.values().any(awaits)
     }
 
-    /// Whether a class that the device takes has a revocation which is known and not active.
+    /// Whether a class that the device takes has a revocation which is known, and which a link could still make active.
     pub(crate) fn lacks_own_revocation(&self) -> bool {
-        let lacks = |class: &Class| class.targets().any(|target| class.lacks_urgent(target.urgent));
-        self.state.catalog.classes.values().any(lacks)
+        self.state.catalog.classes.values().any(|class| self.state.seeks_revocation(class))
     }
 
     /// What idle peers know once they have been told everything.

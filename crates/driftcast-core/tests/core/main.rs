@@ -16,6 +16,7 @@ mod golden;
 mod history;
 mod jobs;
 mod liars;
+mod locked_reserve;
 mod memory;
 mod mere_relays;
 mod radios;

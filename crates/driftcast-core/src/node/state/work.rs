@@ -59,6 +59,15 @@ impl State {
         self.agenda.timers.set(Timer::Setback, self.setbacks.next_change(now));
     }
 
+    /// A revocation that is rejected or has no room does not count, since it may stay so for days.
+    pub fn seeks_revocation(&self, class: &Class) -> bool {
+        let is_short = class.work.short_bytes > 0 || class.work.short_memory_bytes > 0;
+        let is_stuck = |target: &Release| {
+            (is_short && target.version == class.newest_version()) || self.setbacks.rejection(target).is_some()
+        };
+        class.targets().any(|target| class.lacks_urgent(target.urgent) && !is_stuck(target))
+    }
+
     /// Neighbours are told that the device can give an active release, so a payload of one that made way comes
     /// back as soon as that work is done. A release that is rejected, or of which nothing has come, is no such work.
     pub(super) fn readmit_active_payloads(&mut self) {
