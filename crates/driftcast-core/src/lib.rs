@@ -87,17 +87,3 @@ pub use driftcast_base::{
 use driftcast_base::{cancel, encoding, hash, memo};
 pub use driftcast_format::{capsule, parcel, payload, statement, storage, wire};
 pub use driftcast_patch::{self as patch, log};
-
-/// A trial's switch, read from the environment.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("DC_", $name)).map_or($default, |it| it.parse().unwrap())
-        });
-        *V
-    }};
-    ($name:literal) => {
-        $crate::knob!($name, 0) > 0
-    };
-}

@@ -66,11 +66,7 @@ impl Holding {
 
     /// Adds the minted roots of [`Self::covering_span`] to the tree. Returns false if they are not the signed ones.
     pub fn learn_roots(&mut self, covering_span: Span, roots: &[Node]) -> bool {
-        let tree = match &mut self.state {
-            PayloadState::Partial(partial) => &mut partial.tree,
-            PayloadState::Unindexed(tree) => tree,
-            PayloadState::Whole(_) => return true,
-        };
+        let PayloadState::Unindexed(tree) = &mut self.state else { return true };
         let branch = Branch { span: covering_span, proof: &[], has_symbols: false, content: roots.as_flattened() };
         tree.verify(&branch) != Err(ProofError::Forged)
     }

@@ -139,7 +139,7 @@ impl Mints {
         let failed: Vec<_> = self.slots.extract_if(.., |_, slot| matches!(slot, Slot::Failed(_))).collect();
         for ((id, index), slot) in failed {
             if let (Slot::Failed(waiting), Some(holding)) =
-                (slot, holdings.get(&id).filter(|held| held.partial().is_none_or(|it| it.can_mint())))
+                (slot, holdings.get(&id).filter(|held| held.partial().is_none()))
             {
                 self.order(holding, index, waiting);
             }

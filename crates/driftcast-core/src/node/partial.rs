@@ -89,7 +89,6 @@ struct Block {
     is_solved: bool,
     /// The result, unless it has been spilled and must be solved for again.
     solved: Option<Bytes>,
-    solved_at: Uptime,
 }
 
 /// What a branch brought.
@@ -371,21 +370,6 @@ impl PartialPayload {
     /// A block's bytes, if it has been solved and they are in memory.
     pub fn solved(&self, block: u32) -> Option<&Bytes> {
         self.blocks.get(block as usize)?.solved.as_ref()
-    }
-
-    pub fn note_solved(&mut self, now: Uptime, block: u32) {
-        self.blocks[block as usize].solved_at = now;
-    }
-
-    /// Whether the block was solved so lately that it may still be passed on.
-    pub fn passes_on(&self, now: Uptime, block: u32) -> bool {
-        let block = &self.blocks[block as usize];
-        block.solved.is_some() && now.since(block.solved_at) / 1000 < crate::knob!("FRESH", u64::MAX)
-    }
-
-    /// Whether it has a block to mint from.
-    pub fn can_mint(&self) -> bool {
-        crate::knob!("MINT") && self.blocks.len() > 1 && self.blocks.iter().any(|block| block.solved.is_some())
     }
 
     pub fn held_bytes(&self) -> u64 {

@@ -299,20 +299,6 @@ impl<'p, 'a> Party<'p, 'a> {
         let Some(frame) = actor.radios[port].start_sending(now_us) else { return };
         let (link, (_, end_us)) = (actor.radios[port].link, actor.radios[port].sending_us);
         let (from_hostile, frame_id) = (actor.hostile, (actor.id, now_us));
-        if driftcast_core::knob!("LOG") {
-            let (mut rest, mut words) = (&frame[..], String::new());
-            while let Some(part) = driftcast_core::wire::Part::take(&mut rest) {
-                use driftcast_core::wire::Part;
-                match part {
-                    Part::Branch { branch, .. } => words += &format!(" S {}", branch.span.first),
-                    Part::Request(it) => {
-                        words += &format!(" R {} {} {:?} {:?}", it.is_open, it.is_jammed, it.senders.first(), it.needs)
-                    }
-                    _ => {}
-                }
-            }
-            eprintln!("F {now_us} {end_us} {}{words}", actor.id.0);
-        }
         actor.sense(now_us, port as u16, frame_id, end_us);
         actor.station.sent(now_us, port, &frame);
         actor.count_beacons(now_us, port, &frame, self.scenario.duration_us);

@@ -65,20 +65,6 @@ pub struct Stream {
     /// On a wire: whether the last request had a map.
     was_mapped: bool,
     shortest: Shortest,
-    turn: Turn,
-    pub is_paced: bool,
-    pub leaves_gaps: bool,
-}
-
-/// Leaves the air to those who pass on an earlier block, as Deluge does with its pages.
-#[derive(Default)]
-struct Turn {
-    /// No block after this one is served until then.
-    block: u32,
-    rests_until: Uptime,
-    /// The symbols sent of each block since it last caused a rest.
-    sent: BTreeMap<u32, u32>,
-    judge: Option<Box<Newcomer>>,
 }
 
 /// The request of the asker that is nearest to the end, in symbols.
@@ -132,17 +118,13 @@ impl Supply {
     }
 }
 
-fn forwards(holding: &Holding, timing: &Timing) -> bool {
-    holding.partial().is_some_and(|partial| timing.config.kind != super::LinkKind::Shared || !partial.can_mint())
-}
-
 impl Streams {
     pub fn new(link: LinkId, seed: u64) -> Self {
         Self { link, seed, all: Vec::new() }
     }
 
     fn supply(cx: &Context<'_>, link: LinkId, seed: u64, holding: &Holding, touched: u64, timing: &Timing) -> Supply {
-        if forwards(holding, timing) {
+        if holding.partial().is_some() {
             return Supply::Forward(Box::default());
         }
         let mut rng = Rng::with_seed(seed ^ touched ^ u64::from_le_bytes(holding.spec.id.tag()));
@@ -202,9 +184,6 @@ impl Streams {
                 is_ready: false,
                 was_mapped: false,
                 shortest: Shortest::default(),
-                turn: Turn::default(),
-                is_paced: false,
-                leaves_gaps: false,
             });
             self.all.len() - 1
         });
@@ -235,7 +214,7 @@ impl Streams {
         let (now, view) = (cx.now, cx.view);
         self.all.retain_mut(|stream| {
             let Some(holding) = view.holdings.get(&stream.spec.id) else { return false };
-            if forwards(holding, timing) != stream.is_forwarding() {
+            if holding.partial().is_some() != stream.is_forwarding() {
                 let owed = match &stream.supply {
                     // A peer that has helped to make the payload whole has probably finished too. If not, it asks again.
                     Supply::Forward(forwarder) if forwarder.is_fed_by_asker => BTreeMap::new(),
@@ -414,37 +393,6 @@ impl Stream {
         self.deferred_until = until.min(now + timing.round_us());
     }
 
-    pub fn go_in_laps(&mut self, goes_in_laps: bool) {
-        if let Supply::Mint(source) = &mut self.supply {
-            source.goes_in_laps = goes_in_laps;
-        }
-    }
-
-    /// The last block that it may serve just now.
-    pub fn last_block(&self, now: Uptime) -> u32 {
-        if now < self.turn.rests_until { self.turn.block } else { u32::MAX }
-    }
-
-    fn rest(&mut self, block: u32, until: Uptime) {
-        (self.turn.block, self.turn.rests_until) = (block, until);
-        self.supply.owed().retain(|other, _| *other <= block);
-        (self.is_ready, self.refill_at) = (self.is_ready && self.is_owing(), Some(Uptime(0)));
-    }
-
-    /// Rests if another sender's branch is genuine, new and of an earlier block than any that is owed.
-    pub fn yield_turn(&mut self, now: Uptime, branch: &Branch<'_>, timing: &Timing) {
-        let block = self.spec.geometry().block_of(branch.span.first);
-        let is_earlier = self.supply.owing().next().map_or(now < self.turn.rests_until, |own| block < own);
-        if !is_earlier || !branch.has_symbols {
-            return;
-        }
-        let judge = self.turn.judge.get_or_insert_with(|| Newcomer::new(&self.spec).into());
-        if judge.hear(branch, std::iter::empty()).is_some() {
-            let rest_us = timing.config.airtime_us(branch.content.len()) * crate::knob!("TURNS", 0) / 100;
-            self.rest(block, (self.turn.rests_until + rest_us).max(now + timing.round_us()));
-        }
-    }
-
     /// If another sender's branch is genuine and new, returns how many of its bytes would help this stream's askers.
     pub fn overhear(&mut self, branch: &Branch<'_>) -> Option<usize> {
         let newcomer = self.newcomer.get_or_insert_with(|| Newcomer::new(&self.spec).into());
@@ -501,12 +449,6 @@ impl Stream {
         }
         while self.in_flight.pop_front_if(|(at, ..)| *at < as_of).is_some() {}
         for (block, need) in (request.first_block..geometry.blocks).zip(&request.needs) {
-            if !self.is_forwarding() && cx.view.partial(self.spec.id).is_some_and(|it| !it.passes_on(now, block)) {
-                continue;
-            }
-            if block > self.last_block(now) {
-                continue;
-            }
             let sent_since = |since: Uptime| -> u32 {
                 self.in_flight.iter().filter(|sent| sent.1 == block && sent.0 >= since).map(|sent| sent.2).sum()
             };
@@ -542,9 +484,6 @@ impl Stream {
         }
         match &mut self.supply {
             Supply::Mint(source) => {
-                if let Some(partial) = cx.view.partial(self.spec.id).filter(|it| it.can_mint()) {
-                    source.owed.retain(|block, _| partial.passes_on(now, *block));
-                }
                 let cost_us =
                     timing.config.airtime_us(usize::from(self.spec.symbol_size) * SUBTREE_LEAVES as usize / 4);
                 self.mints_paid_at = self.mints_paid_at.max(now) + std::mem::take(&mut source.mints) * cost_us;
@@ -592,17 +531,6 @@ impl Stream {
         for (block, owed) in before {
             let sent = owed.saturating_sub(self.supply.owed().get(&block).copied().unwrap_or(0));
             self.shortest.left = self.shortest.left.saturating_sub(sent.into());
-            *self.turn.sent.entry(block).or_default() += sent;
-            let geometry = self.spec.geometry();
-            let is_served = sent > 0 && sent == owed && self.turn.sent[&block] >= geometry.block_symbols;
-            if self.leaves_gaps && is_served && block + 1 < geometry.blocks {
-                self.turn.sent.remove(&block);
-                self.rest(
-                    block,
-                    now + 1000 * if self.is_paced { crate::knob!("PACE", 0) } else { crate::knob!("GAP", 0) },
-                );
-                break;
-            }
             match self.in_flight.back_mut() {
                 _ if sent == 0 => {}
                 Some((at, last, count)) if *last == block && now.since(*at) < timing.slot_us / 8 => *count += sent,

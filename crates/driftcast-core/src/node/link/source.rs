@@ -78,9 +78,6 @@ pub struct SymbolSource {
     early: BTreeSet<u32>,
     /// A wire is served one block after another, so that its peer solves each while the next arrives.
     is_in_order: bool,
-    /// The leaves that each block has been given in this lap.
-    lap: BTreeMap<u32, u32>,
-    pub goes_in_laps: bool,
     batches: VecDeque<Batch>,
     pub proofs: ProofPlanner,
     /// Subtrees ordered since the owner last reset this.
@@ -139,8 +136,6 @@ impl SymbolSource {
             favoured: None,
             early: BTreeSet::new(),
             is_in_order,
-            lap: BTreeMap::new(),
-            goes_in_laps: crate::knob!("ORDER") && config.kind == LinkKind::Shared,
             batches: VecDeque::new(),
             proofs: ProofPlanner::default(),
             mints: 0,
@@ -178,7 +173,6 @@ impl SymbolSource {
     }
 
     fn pay(&mut self, leaf: u32, symbols: u32) {
-        *self.lap.entry(self.geometry.block_of(leaf)).or_default() += symbols;
         self.owed.entry(self.geometry.block_of(leaf)).and_modify(|owed| *owed -= symbols.min(*owed));
     }
 
@@ -262,9 +256,7 @@ impl SymbolSource {
         while tries > 0 && self.batches.iter().map(|batch| self.wanted_of(batch)).sum::<u32>() < ahead_leaves {
             tries -= 1;
             let favoured = self.favoured.filter(|block| self.is_short(*block) && !self.early.contains(block));
-            let favoured = favoured.filter(|_| !self.goes_in_laps);
-            let next = if self.goes_in_laps { self.lowest_in_lap() } else { self.short_block() };
-            let Some(block) = favoured.or(next) else { return };
+            let Some(block) = favoured.or_else(|| self.short_block()) else { return };
             if !self.make_room() {
                 return;
             }
@@ -309,17 +301,6 @@ impl SymbolSource {
     fn is_short(&self, block: u32) -> bool {
         let batches = self.batches.iter().filter(|batch| self.geometry.block_of(batch.leaves.start) == block);
         self.owed(block) as usize > batches.map(|batch| batch.leaves.len()).sum()
-    }
-
-    /// The lowest block that is short, and has not had its share of this lap.
-    fn lowest_in_lap(&mut self) -> Option<u32> {
-        let most = self.geometry.block_symbols * crate::knob!("LAP", 200) as u32 / 100;
-        let short = Vec::from_iter(self.owed.keys().copied().filter(|block| self.is_short(*block)));
-        let next = short.iter().find(|block| self.lap.get(block).is_none_or(|sent| *sent < most));
-        if next.is_none() && !short.is_empty() {
-            self.lap.clear();
-        }
-        next.or(short.first()).copied()
     }
 
     /// The next block in turn that is short.

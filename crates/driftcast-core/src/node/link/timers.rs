@@ -30,8 +30,6 @@ pub struct Timers {
     pub pressing: Limits,
     pub routine: Limits,
     pub labels: Labels,
-    /// Until then ordinary payloads of several blocks leave the air to urgent news.
-    pub hushed_until: Uptime,
     pub backoff: Backoff,
 }
 
@@ -48,7 +46,6 @@ impl Timers {
             pressing: timing.pressing(0),
             routine: timing.routine(0),
             labels: Labels::default(),
-            hushed_until: Uptime(0),
             backoff: Backoff::default(),
         }
     }

@@ -125,10 +125,6 @@ impl State {
         let error = if let Solved::JournalUnreadable(error) = &result { Some(error.clone()) } else { None };
         let is_prefix_unread = matches!(result, Solved::PrefixUnreadable);
         partial.end_solve(block, ticket, result);
-        if partial.can_mint() {
-            partial.note_solved(now, block);
-            self.agenda.announce_plan();
-        }
         if is_prefix_unread && partial.stage == Stage::Collecting {
             return self.prefix_unread(now, id);
         }

@@ -57,8 +57,7 @@ impl Frontier {
 
     /// Takes another sender's symbols of a bulk payload, which were genuine and new.
     pub fn hear_symbols(&mut self, now: Uptime, spec: &PayloadSpec, len: usize, timing: &Timing) {
-        let whole = if crate::knob!("MINT") { spec.geometry().block_bytes() } else { spec.len as usize };
-        let [airtime_us, whole_us] = [len, whole].map(|len| timing.config.airtime_us(len));
+        let [airtime_us, whole_us] = [len, spec.len as usize].map(|len| timing.config.airtime_us(len));
         let heard_us = self.heard_us.saturating_sub(now.since(self.heard_at) / TRICKLE_PARTS);
         (self.id, self.heard_us) = match heard_us.checked_sub(RIVAL_FRAMES * airtime_us) {
             Some(left_us) if spec.id != self.id => (self.id, left_us),

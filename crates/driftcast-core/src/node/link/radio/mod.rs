@@ -271,9 +271,6 @@ impl Shared {
         self.adverts.announce(now, news.statements.iter().any(is_pressing), &mut self.timers);
         for statement in news.statements.iter().filter(|statement| is_pressing(statement)) {
             self.outbox.statements.supersede(statement);
-            if crate::knob!("HUSH") {
-                self.timers.hushed_until = now + 1000 * crate::knob!("HUSH", 0);
-            }
             if is_source {
                 self.governor.chatter.forgive_answers();
             }

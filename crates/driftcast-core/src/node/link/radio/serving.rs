@@ -32,35 +32,13 @@ impl Shared {
         let bytes = request.needs.iter().map(|need| u64::from(*need) * u64::from(spec.symbol_size)).sum();
         let is_bulk = timing.is_bulk(spec.len);
         if let Some(nonce) = self.frame.nonce.filter(|_| is_bulk) {
-            if crate::knob!("MINT") && spec.geometry().blocks > 1 {
-                // A neighbour is needy if it lacks much of a block of which this device has most.
-                let geometry = spec.geometry();
-                let is_behind = (request.first_block..geometry.blocks).zip(&request.needs).any(|(block, need)| {
-                    u32::from(*need) > partial.map_or(0, |it| it.need(block)) + geometry.block_symbols / 4
-                });
-                self.frontier.hear_request(now, nonce, if is_behind { spec.len } else { 0 }, spec, &timing);
-            } else {
-                self.frontier.hear_request(now, nonce, bytes, spec, &timing);
-            }
+            self.frontier.hear_request(now, nonce, bytes, spec, &timing);
         }
-        if let Some(partial) = partial.filter(|it| it.can_mint()) {
-            let mut needs = (request.first_block..partial.geometry.blocks).zip(&request.needs);
-            if !needs.any(|(block, need)| *need > 0 && partial.passes_on(now, block)) {
-                return false;
-            }
-        }
-        let partial = partial.filter(|it| !it.can_mint());
         let known = self.outbox.streams.all.iter().find(|stream| stream.spec.id == spec.id);
-        let first_needed = (request.first_block..spec.geometry().blocks).zip(&request.needs).find(|it| *it.1 > 0);
-        if known.zip(first_needed).is_some_and(|(stream, (block, _))| block > stream.last_block(now)) {
-            let streams = self.outbox.streams.all.iter_mut().filter(|stream| stream.spec.id == spec.id);
-            streams.for_each(|stream| stream.lapses_at = now + 4 * timing.patience_us());
-            return false;
-        }
         let is_chosen = known.and_then(|stream| stream.tenure.as_ref()).is_some_and(|it| it.is_chosen_by(request));
         // A partial holder has little that is new, so it volunteers only in a small and quiet group, to one who has no sender at all.
-        let may_forward = request.senders.is_empty()
-            && (crate::knob!("FORWARD") || self.timers.is_quiet && self.timers.others() <= 2 * LINE_NEIGHBOURS);
+        let may_forward =
+            request.senders.is_empty() && self.timers.is_quiet && self.timers.others() <= 2 * LINE_NEIGHBOURS;
         // It stops for an asker that has found a whole holder, or it would take the air from what it needs itself.
         let is_chosen = is_chosen && (partial.is_none() || request.senders.iter().all(|label| *label >= PARTIAL_LABEL));
         let is_asked = is_chosen || (request.is_open && (partial.is_none() || may_forward));
@@ -75,10 +53,6 @@ impl Shared {
         self.outbox.hear_asker(cx, &timing);
         self.outbox.streams.reseed(self.timers.rng.u64(..));
         let stream = self.outbox.streams.entry(cx, &timing, holding, request);
-        let is_first = self.timers.is_source || holding.partial().is_some();
-        stream.go_in_laps(crate::knob!("ORDER", 0) == 1 || (crate::knob!("ORDER") && is_first));
-        stream.leaves_gaps = crate::knob!("GAP") && self.timers.others() > 1;
-        stream.is_paced = crate::knob!("PACE") && self.timers.is_source;
         let lull_us = self.governor.chatter.flood_lull_us();
         let patience_us = timing.patience_us().max(lull_us);
         // Many honest askers in a row wear a stream too, and a spent budget would shut them out for as long as they ask.
@@ -88,7 +62,7 @@ impl Shared {
         }
         stream.is_worn_on_air = self.governor.asked(now, spec.id, spec.len, held_bytes, &timing);
         // A sender with no other neighbour needs no pauses, since the asker can stop it by not choosing it.
-        if request.is_jammed && !crate::knob!("NOJAM") && is_bulk && self.timers.others() > 1 {
+        if request.is_jammed && is_bulk && self.timers.others() > 1 {
             self.governor.hear_of_jam(now, spec.id, &timing, &mut self.timers.rng);
         }
         let tenure = stream.tenure.get_or_insert_with(|| Tenure::new(now, &mut self.timers));
@@ -146,13 +120,9 @@ impl Shared {
                 }
                 continue;
             }
-            if crate::knob!("TURNS") {
-                stream.yield_turn(now, branch, &timing);
-            }
             let is_rival = if stream.is_forwarding() {
                 // In a line, the sender before this one is out of the asker's reach.
-                (self.timers.others() > LINE_NEIGHBOURS && !crate::knob!("FORWARD"))
-                    || stream.tenure.iter().any(Tenure::is_passed_over)
+                self.timers.others() > LINE_NEIGHBOURS || stream.tenure.iter().any(Tenure::is_passed_over)
             } else {
                 label.is_some_and(|label| label < PARTIAL_LABEL)
             };
@@ -240,7 +210,6 @@ impl Shared {
         let (is_line, timing) = (self.timers.others() <= LINE_NEIGHBOURS, self.timers.timing);
         for stream in &mut self.outbox.streams.all {
             let is_awaited = is_line && !stream.is_worn(&timing) && !stream.tenure.iter().any(Tenure::is_passed_over);
-            let is_awaited = is_awaited || (crate::knob!("SHARE") && stream.spec.id == arrival.id);
             let is_equal = arrival.priority == stream.priority && !is_awaited;
             if arrival.priority > stream.priority || is_equal {
                 stream.defer(now, timing.config.airtime_us(len), &timing);
@@ -255,13 +224,7 @@ pub(super) fn gate<'a>(governor: &'a Governor, timers: &Timers, now: Uptime) -> 
     let (is_source, round_us) = (timers.is_lone_source(), timers.timing.round_us());
     let answer_at = move |is_urgent| governor.chatter.opens_at(Talk::Answer, is_urgent, is_source);
     let repeat_at = timers.backoff.opens_at(Talk::Answer);
-    let hushed_until = timers.hushed_until;
     move |load: Load<'_>| match load {
-        Load::Symbols(stream)
-            if now < hushed_until && stream.priority < Priority::Urgent && stream.spec.geometry().blocks > 1 =>
-        {
-            hushed_until
-        }
         Load::Statements { pressing } => answer_at(pressing).max(repeat_at),
         Load::Offer(stream) => {
             // An overdue offer goes with the urgent ones, which would otherwise take every turn.

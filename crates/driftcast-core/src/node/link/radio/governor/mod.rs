@@ -171,7 +171,7 @@ impl Governor {
             self.accounts.len() - 1
         });
         let (account, config) = (&mut self.accounts[place], &timing.config);
-        let worn_bytes = (crate::knob!("WEAR", WORN_REPEATS) * held_bytes).max(WORN_FRAMES * config.mtu as u64);
+        let worn_bytes = (WORN_REPEATS * held_bytes).max(WORN_FRAMES * config.mtu as u64);
         (account.airtime_us, account.worn_us) =
             (config.airtime_us(len as usize), config.airtime_us(worn_bytes as usize).max(LEAST_WORN_US));
         account.rest(now, timing);
@@ -285,9 +285,6 @@ impl Governor {
             ceiling_at = ceiling_at.max(self.burst_paid_at.earlier_by(burst_debt_us(0) / 2));
         } else if !account.is_worn() {
             ceiling_at = ceiling_at.min(account.bursts_at(self.burst_paid_at));
-        }
-        if crate::knob!("NOCEIL") {
-            ceiling_at = Uptime(0);
         }
         ceiling_at = ceiling_at.max(account.pausing_until);
 

@@ -61,11 +61,7 @@ impl Newcomer {
             (is_asked || block == number, least.min(helped(block)))
         });
         // While nothing is owed any block counts, or holders that have each answered would each have a floor of their own.
-        if least < u64::MAX
-            && (!is_asked
-                || helped(number)
-                    >= least + MOST_LEAD * if crate::knob!("ORDER") { crate::knob!("LEAD", 5) } else { 1 })
-        {
+        if least < u64::MAX && (!is_asked || helped(number) >= least + MOST_LEAD) {
             return None;
         }
         let block = self.blocks.entry(number).or_default();
