@@ -89,6 +89,7 @@ that an asker past half-way lacks most may have its next turn early.
 
 - **A pipeline.** A partial holder cannot make fresh symbols, so among 20 listeners at 20% loss it would send each about three times.
   It would have to mint from finished blocks, which would have to come in order. Five blocks over six hops would then take about 110 s (computed).
+  It was [tried later, and lost](pipeline.md).
 - **Liars still make `stacks` take over half as long again.** `greedy`, `impersonate` and `echo` each add about 50% alone, with 2 MB. They keep
   senders going behind the front, and wear the payload out.
 - **`Stream::defer` and `Governor::displaced` stay.** Without them, and with guessed requests, the ordinary releases of `busy-gate` and
