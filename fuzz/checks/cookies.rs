@@ -3,7 +3,7 @@
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use arbitrary::Arbitrary;
-use driftcast::link::control::{Control, FRAME_BYTES, PUSH_BYTES, REPLY_BYTES};
+use driftcast::link::control::{Control, FRAME_BYTES, PUSH_BYTES, REPLY_BYTES, split_gaps};
 use driftcast::link::cookie::{Cookie, Cookies, LIFETIME_MS};
 use driftcast_core::Uptime;
 
@@ -72,13 +72,17 @@ pub fn cookies(data: &[u8]) {
 /// Also checks that no frame of the core's is taken for a control frame, and that none is misread.
 fn parse(frame: &[u8]) -> Option<Control> {
     let control = Control::parse(frame)?;
-    // What follows a reply or a push is the core's.
+    assert!(frame[0] >= 0xF0);
+    // Gaps, and what follows a reply or a push, are the core's.
     let frame = match control {
+        Control::Poll { .. } | Control::Keepalive { .. } | Control::Ack { .. } => {
+            split_gaps(frame).map_or(frame, |(_, rest)| rest)
+        }
         Control::Reply { .. } => &frame[..REPLY_BYTES],
         Control::Push { .. } => &frame[..PUSH_BYTES],
         _ => frame,
     };
-    assert!(frame.len() >= FRAME_BYTES && frame[0] >= 0xF0 && control.to_frame().len() == frame.len());
+    assert!(frame.len() >= FRAME_BYTES && control.to_frame().len() == frame.len());
     let compared = if matches!(control, Control::Poll { .. }) { 5 } else { frame.len() };
     assert_eq!(control.to_frame()[..compared], frame[..compared]);
     Some(control)
