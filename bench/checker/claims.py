@@ -315,6 +315,15 @@ def honest_age(history: History) -> Faults:
                     yield ("confirmed as the newest after it was superseded", (later, read))
 
 
+def honest_max_age(history: History) -> Faults:
+    urgent = {(publish["cls"], publish["version"]) for publish in history.acked if is_urgent(publish)}
+    for read in (read for read in history.of["read"] if "max_age_s" in read):
+        if not read["sha"] or read["confirmed_age_s"] is None or read["confirmed_age_s"] > read["max_age_s"]:
+            yield "it passed without a lately confirmed bundle", read
+        elif read["newest"] > read["version"] and (read["cls"], read["newest"]) in urgent and not history.is_earlier_build(read):
+            yield "it passed although a revocation was known", read
+
+
 def converges(history: History) -> Faults:
     for via in ("active", "status", "api-bundle"):
         for read, newest in history.final(via):
@@ -542,6 +551,22 @@ def decisions_survive(history: History) -> Faults:
                 yield f"acknowledged, but not in the log of {log['node']}", publish
 
 
+def audit_proves_decisions(history: History) -> Faults:
+    """No fault forges a line, so the audit must pass."""
+    for audit in history.of["audit"]:
+        if audit["code"]:
+            yield "the audit fails", audit["said"]
+        proofs = {tuple(line[:3]): line[3] for line in audit["lines"]}
+        for publish in (one for one in history.acked if history.knowledge.keepers(one, audit["t1"])):
+            allowed = {"proven"}
+            if history.is_earlier_build(publish):
+                allowed |= {"before-upgrade", "earlier-program"}
+            if any(publish["version"] >> 40 < one["epoch"] for one in history.of["keys-revoked"]):
+                allowed.add("revoked-key")
+            if (proof := proofs.get((publish["cls"], publish["version"], publish["sha"]))) not in allowed:
+                yield "an acknowledged publication is not proven", (proof, publish)
+
+
 def issuer_ignores_fleet(history: History) -> Faults:
     growth = history.of["growth"][0]
     if changed := set(growth["before"].items()) ^ set(growth["after"].items()):
@@ -558,10 +583,12 @@ CLAIMS: list[Claim] = [
     merges_keep_urgent,
     conflicts_are_loud,
     decisions_survive,
+    audit_proves_decisions,
     atomic_and_durable,
     damage_is_withdrawn,
     honest_version,
     honest_age,
+    honest_max_age,
     converges,
     hooks_run,
     storage_is_capped,

@@ -13,9 +13,10 @@ from pathlib import Path
 from typing import Any
 
 from .clock import DAY_S
-from .machine import Machine, Site
+from .machine import STALE, Machine, Site
 from .office import STREAMS
 
+MAX_AGE_S = 30
 HOOK = """#!/bin/sh
 unset LD_PRELOAD
 began=$(date +%s.%N)
@@ -90,20 +91,22 @@ class Device(Machine):
 
     def read_status(self) -> dict[str, Any]:
         began, was_booted = time.time(), self.booted
-        done = self.run("device", "status", self.data, "--floor", self.floor, "--json")
+        done = self.run("device", "status", self.data, "--floor", self.floor, "--json", "--max-age", f"{MAX_AGE_S}s")
         if self.is_off:
             return {}
-        if done.returncode:
+        if done.returncode not in (0, STALE):
             # With both directories lost, there is no device to report on until the daemon has made them again.
             if was_booted:
                 self.record.add("trouble", began, node=self.name, what=f"status failed: {done.stderr}")
             return {}
-        return self.note_status("status", began, json.loads(done.stdout))
+        return self.note_status("status", began, json.loads(done.stdout), is_called_fresh=not done.returncode)
 
-    def note_status(self, via: str, began: float, status: dict[str, Any]) -> dict[str, Any]:
+    def note_status(self, via: str, began: float, status: dict[str, Any], is_called_fresh: bool = False) -> dict[str, Any]:
         for cls, shown in status["classes"].items():
             if cls in self.classes or shown["version"]:
                 fields = {name: shown[name] for name in ("state", "version", "age_s", "confirmed_age_s")}
+                if is_called_fresh:
+                    fields["max_age_s"] = MAX_AGE_S
                 self.saw(via, cls, began, shown["sha256"], newest=shown["newest_version"], **fields)
         checks = status["counters"]["signature_checks"]
         self.record.add("counters", began, node=self.name, signature_checks=checks)

@@ -87,6 +87,9 @@ def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     yield (claims.honest_age, "no age", [at(10, lost), at(11, status | {"age_s": None, "node": "new-c"})])
     yield (claims.honest_age, "superseded", [at(1, accepted), at(2, status | {"confirmed_age_s": 0.5})])
     yield claims.honest_age, "issue time", [release | {"issued": publish["t1"] + 1}]
+    fresh = status | {"node": "new-c", "max_age_s": 30, "confirmed_age_s": 1}
+    yield claims.honest_max_age, "lately confirmed", [fresh | {"confirmed_age_s": 31}]
+    yield claims.honest_max_age, "was known", [urgent, at(5, fresh | {"newest": urgent["version"]})]
     yield (claims.converges, "not the newest", [at(1, newest | {"version": old["version"]})])
     yield claims.converges, "not the newest", [at(1, status | {"state": "fetching"})]
     yield (claims.converges, "ten minutes", [history.of["settled"][0] | {"late": ["sensor"]}])
@@ -108,6 +111,9 @@ def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     yield claims.no_version_signed_twice, "one version", [release | {"body": NOBODYS}]
     yield (claims.no_version_signed_twice, "lower version", [at(1, accepted | {"version": 1})])
     yield (claims.decisions_survive, "not in the log", [at(1, accepted), at(2, history.of["log"][-1])])
+    audit = history.of["audit"][-1]
+    yield claims.audit_proves_decisions, "fails", [audit | {"code": 1}]
+    yield claims.audit_proves_decisions, "not proven", [at(1, accepted), at(2, audit)]
     yield (claims.publications_stand, "refused", [at(1, publish | {"code": 1, "error": "no"})])
     overheard = publish | {"code": 1, "flags": ["--urgent"], "error": f"could undo the urgent version {newest['version']}"}
     yield claims.publications_stand, "refused", [at(1, overheard)]

@@ -16,6 +16,8 @@ from .record import ISSUER, STANDBY, Recorder
 
 # Not a target: only a hang takes this long, however loaded the machine is.
 PATIENCE_S = 120
+# `device status --max-age` exits with this if a class is not fresh.
+STALE = 2
 
 
 @dataclass
@@ -106,7 +108,8 @@ class Machine:
                 command.terminate()
                 out, error = command.communicate()
             self.commands.discard(command)
-        if command.returncode not in (0, 1, -signal.SIGKILL) or "panicked" in error:
+        is_stale = command.returncode == STALE and "--max-age" in arguments and bool(out)
+        if not (command.returncode in (0, 1, -signal.SIGKILL) or is_stale) or "panicked" in error:
             self.record.add("trouble", node=self.name, what=f"{arguments} ended with {command.returncode}: {error}")
         return subprocess.CompletedProcess(arguments, command.returncode, out, error)
 

@@ -183,6 +183,14 @@ class Office(Machine):
         began = time.time()
         self.record.add("log", began, node=self.name, entries=self.log_entries(), merged=merged or [])
 
+    def note_audit(self) -> None:
+        """The auditor has only the exported log and the fleet's first trust file."""
+        began, file = time.time(), self.folder / "log.jsonl"
+        self.must("issuer", "log", self.data, "--export", file)
+        done = self.run("audit", file, "--trust", self.site.folder / "trust.json", "--json")
+        lines = [(one["class"], one["version"], one["sha256"], one["proof"]) for one in json.loads(done.stdout)["lines"]]
+        self.record.add("audit", began, node=self.name, code=done.returncode, said=done.stderr[-1000:], lines=lines)
+
     def status(self) -> dict[str, Any]:
         done = self.run("issuer", "status", self.data, "--json")
         if not done.stdout:

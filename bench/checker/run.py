@@ -222,6 +222,7 @@ class Run:
         for office in self.offices:
             office.note_status("verdict", self.classes)
             office.note_log(merged=self.classes)
+            office.note_audit()
         self.over.set()
         for thread in self.threads:
             thread.join()
