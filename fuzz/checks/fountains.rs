@@ -52,10 +52,13 @@ impl Forgery {
             });
             Entry { statement, ending: vec![ending] }
         };
-        let table = Table { urgent_entries: self.urgent_entries % 4, entries: self.entries.map(entry).into() };
-        let bytes = self.edit(Damaged::Table, &table.to_bytes());
+        let entries = self.entries.map(entry);
+        let first = Table::default().revised(0, entries[..2].into());
+        let table = first.revised(self.urgent_entries % 4, entries.into());
+        let bytes = self.edit(Damaged::Table, table.revisions());
         let edition = Edition {
             version: Version::new(1, self.version.into()),
+            series: [self.version % 2; 4],
             symbol_size: 16 * (10 + u16::from(self.cell_bytes % 2)),
             table_len: bytes.len() as u16,
             table_leaves: 1 + self.leaves[0] % 8,
@@ -65,7 +68,7 @@ impl Forgery {
         };
         // A long one would only take long to mint.
         let is_short = |table: &Table| table.units(Window::All).all(|unit| unit.len < 5000);
-        Table::from_bytes(&edition, &bytes).filter(is_short).map(|table| Minted::new(edition, table, &known))
+        Table::from_revisions(&edition, &bytes).filter(is_short).map(|table| Minted::new(edition, table, &known))
     }
 
     fn frames(&self) -> Option<Vec<Vec<u8>>> {

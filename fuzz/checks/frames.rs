@@ -1,7 +1,9 @@
 //! Frames into a live node, between its other inputs.
 
 use arbitrary::Arbitrary;
+use driftcast_core::Version;
 use driftcast_core::node::{LinkConfig, LinkId, LinkKind};
+use driftcast_core::wire::fountain::Subscription;
 use driftcast_core::wire::{LeafMap, Part, Priority, Request};
 
 use super::scene::{Referee, SCENE};
@@ -42,6 +44,11 @@ enum Step {
         needs: Vec<u16>,
         window: u32,
         stretches: Vec<(u32, Vec<u8>)>,
+    },
+    Subscription {
+        link: u8,
+        held: u64,
+        symbol_size: u16,
     },
     Send {
         milliseconds: u16,
@@ -85,6 +92,11 @@ pub fn frames(data: &[u8]) {
                     is_jammed: window_slots % 2 == 1,
                 }
                 .write(&mut frame);
+                receive(link, &frame);
+            }
+            Step::Subscription { link, held, symbol_size } => {
+                let mut frame = Vec::new();
+                Subscription { held: Version(held), symbol_size }.write(&mut frame);
                 receive(link, &frame);
             }
             Step::Send { milliseconds, turns } => send(&mut device, &links, milliseconds.into(), turns % 16),

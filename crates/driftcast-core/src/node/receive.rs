@@ -28,6 +28,7 @@ pub fn take_in(state: &mut State, link: &mut Link, chains: &mut Chains, clocks: 
         match part {
             Part::Branch { tag, ref branch } => traffic = traffic.max(take_branch(state, link, clocks, tag, branch)),
             Part::Fountain { tag, ref branch } => state.hear_fountain(now, tag, branch),
+            Part::Subscription(it) if link.kind() == LinkKind::Wire => state.hear_subscription(now, it.symbol_size),
             Part::Head(_) | Part::Piece(_) => {
                 let Ok(flow) = take_piece(state, link, now, &part) else { break };
                 if flow.is_break() {

@@ -1,7 +1,7 @@
 //! A beam of many small classes, whose changes go in one fountain.
 
 use driftcast_core::node::{Config, LinkConfig, LinkKind};
-use driftcast_core::payload::fountain::Edition;
+use driftcast_core::payload::fountain::{Edition, Window};
 use driftcast_core::statement::{Description, Head, Kind, Statement, Unstamped};
 use driftcast_core::storage::Key;
 use driftcast_core::wire::{self, Part};
@@ -10,7 +10,7 @@ use driftcast_format::relay::Relay;
 
 use crate::rig::*;
 
-const BEAM: LinkConfig = LinkConfig { kind: LinkKind::SendOnly, rate_bps: 4000, mtu: 256, frame_overhead: 28 };
+pub const BEAM: LinkConfig = LinkConfig { kind: LinkKind::SendOnly, rate_bps: 4000, mtu: 256, frame_overhead: 28 };
 const DISH: LinkConfig = LinkConfig { kind: LinkKind::ReceiveOnly, ..BEAM };
 
 /// An issuer with a beam.
@@ -22,11 +22,15 @@ pub struct Uplink {
 
 impl Uplink {
     pub fn new(classes: usize, bundle_bytes: usize) -> Self {
+        Self::with_link(classes, bundle_bytes, BEAM)
+    }
+
+    pub fn with_link(classes: usize, bundle_bytes: usize, link: LinkConfig) -> Self {
         let mut signer = Signer::new(BEAM.mtu, 12);
         let config = Config { classes: Some([].into()), ..Config::default() };
         let publish = |class: usize| signer.whole(&format!("zone{class}"), &noise(class as u64, bundle_bytes), false);
         let newest: Vec<_> = (0..classes).map(publish).collect();
-        let device = newest.iter().fold(Device::with_config(&signer, 1, BEAM, config), Device::holding);
+        let device = newest.iter().fold(Device::with_config(&signer, 1, link, config), Device::holding);
         let mut uplink = Self { signer, device, newest };
         uplink.send(5);
         uplink
@@ -54,14 +58,18 @@ impl Uplink {
         stamped(Unstamped::description(edition, &self.signer.trust, &self.signer.key).unwrap(), 12)
     }
 
+    pub fn sign_if_due(&mut self) {
+        if let Some(edition) = self.device.node.knowledge().unsigned_edition {
+            let parcel = Parcel { statements: vec![self.sign(&edition)], payloads: Vec::new() };
+            assert_eq!(self.device.node.import(self.device.now, parcel).accepted, 1);
+        }
+    }
+
     /// All that the beam sends in that time.
     pub fn send(&mut self, seconds: u64) -> Vec<Vec<u8>> {
         let (end, mut frames) = (self.device.now.uptime + seconds * SECOND, Vec::new());
         while self.device.now.uptime < end {
-            if let Some(edition) = self.device.node.knowledge().unsigned_edition {
-                let parcel = Parcel { statements: vec![self.sign(&edition)], payloads: Vec::new() };
-                assert_eq!(self.device.node.import(self.device.now, parcel).accepted, 1);
-            }
+            self.sign_if_due();
             let frame = self.device.speak();
             self.device.pass(airtime_us(frame.as_deref().unwrap_or_default()));
             frames.extend(frame);
@@ -144,6 +152,41 @@ fn symbols_add_up_across_editions_and_restarts() {
     }
     editions.dedup();
     assert_eq!((editions.len(), uplink.lacked_by(&truck)), (6, 0));
+}
+
+#[test]
+fn a_later_table_makes_use_of_the_symbols_whose_own_table_was_missed() {
+    let mut uplink = Uplink::new(40, 1500);
+    let mut truck = uplink.listener().holding(&uplink.newest[0]);
+    let frames = uplink.fountain(600);
+    let edition = frames.iter().find_map(|frame| edition_in(frame)).unwrap();
+    let is_tables = |frame: &[u8]| {
+        let Some(Part::Fountain { branch, .. }) = wire::parts(frame).next() else { return false };
+        branch.has_symbols && edition.window(branch.span.first) == Window::Table
+    };
+    play(&mut truck, &Vec::from_iter(frames.into_iter().filter(|frame| !is_tables(frame))), 0.0);
+    truck.pass(3 * SECOND);
+    truck.restart();
+    uplink.add_to(0, 300, false);
+    uplink.send(10);
+    assert_eq!(uplink.lacked_by(&truck), 40);
+    play(&mut truck, &uplink.fountain(200)[..100], 0.0);
+    assert_eq!(uplink.lacked_by(&truck), 0);
+}
+
+#[test]
+fn a_listener_follows_a_table_that_has_grown_too_long_into_a_new_series() {
+    let mut uplink = Uplink::new(40, 1500);
+    let (mut truck, mut series) = (uplink.newest.iter().fold(uplink.listener(), Device::holding), Vec::new());
+    for _ in 0..4 {
+        (0..40).for_each(|class| uplink.add_to(class, 200, false));
+        let frames = uplink.fountain(600);
+        series.extend(frames.iter().filter_map(|frame| Some(edition_in(frame)?.series)));
+        play(&mut truck, &frames, 0.0);
+        assert_eq!(uplink.lacked_by(&truck), 0);
+    }
+    series.dedup();
+    assert!((2..=3).contains(&series.len()), "{series:?}");
 }
 
 #[test]
@@ -266,8 +309,8 @@ fn its_file_keeps_within_the_storage_cap_and_a_listener_that_lacks_nothing_leave
     assert_eq!((uplink.lacked_by(&roomy), roomy.files().changes), (0, changes));
 }
 
-#[test]
-fn a_busy_fountain_leaves_the_steps_before_a_revocation_their_floor() {
+/// What a truck lacks after so long, if it was 60 steps behind a revocation.
+fn lacked_from_far_behind(seconds: u64) -> usize {
     let mut uplink = Uplink::new(20, 1500);
     let mut truck = uplink.newest.iter().fold(uplink.listener(), Device::holding);
     (0..60).for_each(|_| uplink.add_to(0, 700, false));
@@ -275,6 +318,17 @@ fn a_busy_fountain_leaves_the_steps_before_a_revocation_their_floor() {
     let heartbeat = uplink.signer.heartbeat(START_MS + 300_000);
     uplink.device.hear_statement(&heartbeat);
     assert!(!uplink.fountain(300).is_empty());
-    play(&mut truck, &uplink.send(600), 0.1);
-    assert_eq!(uplink.lacked_by(&truck), 0);
+    play(&mut truck, &uplink.send(seconds), 0.1);
+    uplink.lacked_by(&truck)
+}
+
+#[test]
+fn a_busy_fountain_leaves_the_steps_before_a_revocation_their_floor() {
+    assert_eq!(lacked_from_far_behind(600), 0);
+}
+
+#[test]
+#[should_panic = "an open bug"]
+fn a_busy_fountain_leaves_the_steps_before_a_revocation_half_of_the_beam() {
+    assert!(lacked_from_far_behind(270) == 0, "an open bug");
 }

@@ -9,6 +9,7 @@ mod clocks;
 mod coding;
 mod coverage;
 mod floods;
+mod fountain_relays;
 mod fountain_shares;
 mod fountains;
 mod gateways;

@@ -1,15 +1,34 @@
 //! The parts of a beam's [fountain](crate::payload::fountain). They have kinds of their own, which earlier programs skip.
 
-use super::{LABEL, NODES, Part, write_nodes, write_symbols};
-use crate::encoding;
+use serde::{Deserialize, Serialize};
+
+use super::{LABEL, NODES, Part, write_nodes, write_part, write_symbols};
 use crate::payload::fountain::Minted;
 use crate::payload::{PayloadId, Span};
 use crate::statement::Description;
+use crate::{Version, encoding};
 
 /// The head of a description.
 pub(super) const DESCRIPTION: u8 = 0x08;
 /// A part of symbols or of nodes, with the edition's tag.
 pub(super) const BRANCH: u8 = 0x09;
+pub(super) const SUBSCRIPTION: u8 = 0x0a;
+
+/// Asks a wire's peer for the description and the table of each new edition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Subscription {
+    /// The highest edition whose table the sender has.
+    pub held: Version,
+    /// The largest symbol that fits the beam.
+    pub symbol_size: u16,
+}
+
+impl Subscription {
+    /// Appends the part to a frame.
+    pub fn write(&self, out: &mut Vec<u8>) {
+        write_part(out, SUBSCRIPTION, self);
+    }
+}
 
 pub(super) fn take_branch(mut body: &[u8]) -> Option<Part<'_>> {
     let kind = *body.split_off_first().filter(|kind| (NODES..LABEL).contains(kind))?;

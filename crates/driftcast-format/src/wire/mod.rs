@@ -67,6 +67,8 @@ pub enum Part<'a> {
         /// The content and its proof.
         branch: Branch<'a>,
     },
+    /// What a wire's peer needs for its own beam's fountain.
+    Subscription(fountain::Subscription),
     /// Padding, or a part of a later format.
     Skipped,
 }
@@ -110,6 +112,7 @@ impl<'a> Part<'a> {
                     }),
                     HEAD | fountain::DESCRIPTION => Some(Self::Head(body)),
                     fountain::BRANCH => fountain::take_branch(body),
+                    fountain::SUBSCRIPTION => encoding::take(&mut body).map(Self::Subscription),
                     PIECE => Some(Self::Piece(body)),
                     SHARD => Shard::parse(body).map(Self::Shard),
                     _ => Some(Self::Skipped),

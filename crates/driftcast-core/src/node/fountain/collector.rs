@@ -68,8 +68,9 @@ impl Collector {
             collector.solved.extend(units.into_iter().map(|unit| (UnitName::of(&unit), unit)));
             for (edition, Saved { table, symbols }) in editions.into_iter().filter(|it| it.0.version.epoch() == epoch) {
                 let reception = collector.receptions.entry(edition).or_insert_with(|| Reception::new(edition));
-                reception.table = reception.table.take().or(Table::from_bytes(&edition, &table).map(Arc::new));
                 symbols.into_iter().for_each(|(leaf, symbol)| reception.keep(leaf, symbol));
+                reception.take_table(&table);
+                collector.solve_table(edition);
                 collector.limit_receptions(|other| *other == edition);
                 collector.limit_symbols();
             }
@@ -115,7 +116,7 @@ impl Collector {
             self.limit_receptions(|edition| catalog.descriptions.iter().any(|it| **it == *edition));
         }
         let Some(reception) = self.receptions.get_mut(&edition) else { return Verdict::Dropped };
-        let (refused, leaves) = (&mut agenda.counters.refused, branch.span.at(branch.span.height));
+        let (refused, mut leaves) = (&mut agenda.counters.refused, branch.span.at(branch.span.height));
         if branch.has_symbols && !leaves.clone().any(|leaf| reception.wants(leaf)) {
             refused.unwanted_symbols += u64::from(branch.span.count);
             return Verdict::Dropped;
@@ -129,11 +130,14 @@ impl Collector {
             return Verdict::Dropped;
         }
         if branch.has_symbols {
-            for (leaf, symbol) in leaves.zip(branch.content.chunks_exact(edition.symbol_size.into())) {
+            for (leaf, symbol) in leaves.clone().zip(branch.content.chunks_exact(edition.symbol_size.into())) {
                 let symbol = Bytes::copy_from_slice(symbol);
                 self.journal.note(edition, leaf, symbol.clone());
                 reception.keep(leaf, symbol);
                 agenda.counters.symbols_accepted += 1;
+            }
+            if leaves.any(|leaf| edition.window(leaf) == Window::Table) {
+                self.solve_table(edition);
             }
         } else if reception.tree.trusted_nodes() > MAX_TREE_NODES {
             let mut tree = Tree::new(&edition.tree());
@@ -144,6 +148,21 @@ impl Collector {
         self.current = Some(edition);
         self.limit_symbols();
         Verdict::Genuine
+    }
+
+    /// Finds an edition's table if it can, and with it the earlier ones of its series. That is so little work that it needs no job.
+    fn solve_table(&mut self, edition: Edition) {
+        let series = || self.receptions.values().filter(|it| it.edition.is_in_series_of(&edition));
+        let held = series().filter_map(|it| it.table.clone()).max_by_key(|it| it.revisions().len()).unwrap_or_default();
+        let heard = series().map(|it| (it.edition, it.symbols.iter().map(|(leaf, symbol)| (*leaf, &symbol[..]))));
+        let Some(revisions) = held.solve(&edition, heard) else { return };
+        let series = self.receptions.values_mut().filter(|it| it.edition.is_in_series_of(&edition));
+        series.for_each(|reception| reception.take_table(&revisions));
+    }
+
+    /// The highest edition whose table is known.
+    pub fn last_table(&self) -> Option<Edition> {
+        self.receptions.values().rfind(|reception| reception.table.is_some()).map(|reception| reception.edition)
     }
 
     /// Those that have least go first, so replayed descriptions displace no progress.
@@ -209,9 +228,11 @@ impl Collector {
 
     /// Keeps the store's copy up to date, within `room_bytes`.
     pub fn save(&mut self, now: Uptime, even_if_early: bool, room_bytes: u64, agenda: &mut Agenda) {
+        let last = self.last_table();
         let saved = |it: &Reception| {
-            let table = it.table.as_deref().map(Table::to_bytes).unwrap_or_default();
-            (!it.symbols.is_empty()).then(|| (it.edition, Saved { table, symbols: it.symbols.clone() }))
+            let table = it.table.as_deref().map(Table::revisions).unwrap_or_default().to_vec();
+            let is_of_use = !it.symbols.is_empty() || Some(it.edition) == last;
+            is_of_use.then(|| (it.edition, Saved { table, symbols: it.symbols.clone() }))
         };
         let all = || Batch {
             editions: self.receptions.values().filter_map(saved).collect(),

@@ -54,18 +54,18 @@ impl Reception {
         is_lacked && !self.symbols.contains_key(&leaf)
     }
 
-    /// Takes a verified symbol. A table has so few that solving for it needs no job.
+    /// Takes a verified symbol.
     pub fn keep(&mut self, leaf: u32, symbol: Bytes) {
         self.symbols.insert(leaf, symbol);
         let window = self.edition.window(leaf);
         self.arrived.all += usize::from(window != Window::Table);
         self.arrived.urgent += usize::from(window == Window::Urgent);
-        let symbols = self.symbols.iter().map(|(leaf, symbol)| (*leaf, &symbol[..]));
-        if window == Window::Table
-            && let Some(table) = Table::solve(&self.edition, symbols)
-        {
-            // With a table that is not valid, the edition has nothing to give.
-            self.table = Some(table.unwrap_or_default().into());
+    }
+
+    /// With a table that is not valid, the edition has nothing to give.
+    pub fn take_table(&mut self, revisions: &[u8]) {
+        if self.table.is_none() && revisions.len() >= self.edition.table_len.into() {
+            self.table = Some(Table::from_revisions(&self.edition, revisions).unwrap_or_default().into());
             self.symbols.retain(|leaf, _| self.edition.window(*leaf) != Window::Table);
         }
     }

@@ -1,4 +1,5 @@
-//! The edition that a node's own beam sends. The issuer's node drafts it, and any other mints the one that it has solved.
+//! The edition that a node's own beam sends, or that it passes on to one. The issuer's node drafts it, and
+//! any other mints the one that it has solved.
 
 use std::sync::Arc;
 
@@ -7,14 +8,15 @@ use crate::node::Event;
 use crate::node::agenda::Agenda;
 use crate::node::catalog::{Catalog, Class};
 use crate::node::job::Task;
-use crate::node::job::fountain::{Draft, Listed, Work};
-use crate::node::link::{FountainShape, LONGEST_GAP_US, OnAir};
+use crate::node::job::fountain::{Draft, HALF_LACKED_MS, Listed, Work};
+use crate::node::link::{FountainShape, LONGEST_GAP_US, OnAir, SUBSCRIPTION_US};
 use crate::node::partial::Stage;
 use crate::node::payloads::Payloads;
 use crate::node::timers::Timer;
 use crate::payload::fountain::{Edition, Minted};
 use crate::statement::Release;
-use crate::{Timestamp, Uptime, Version};
+use crate::wire::fountain::Subscription;
+use crate::{Timestamp, Uptime, Version, hash};
 
 /// This many new releases do not wait for [`LONGEST_GAP_US`], since they would crowd the beam by themselves.
 const MANY_RELEASES: usize = 9;
@@ -28,7 +30,11 @@ const URGENT_MS: i64 = 3_600_000;
 #[derive(Default)]
 pub struct Spring {
     /// What the node's slowest beam has room for, if it has a beam.
-    pub shape: Option<FountainShape>,
+    pub own_shape: Option<FountainShape>,
+    /// The same for the peers that have subscribed, and until when they have.
+    subscribed: Option<(FountainShape, Uptime)>,
+    /// What the node asks of its own peers.
+    pub subscription: Option<Subscription>,
     pub on_air: Option<OnAir>,
     /// The newest edition, while it has no description.
     unsigned: Option<Arc<Minted>>,
@@ -42,9 +48,33 @@ pub struct Spring {
     revoked_at: Option<Uptime>,
     /// The version of the last edition that a job was started for.
     version: Version,
+    /// The series that its next edition begins, unless that can go on from the one on the air.
+    new_series: u32,
 }
 
 impl Spring {
+    /// `seed` must differ between machines and between starts, so that no two of them write different tables in one series.
+    pub fn new(seed: u64) -> Self {
+        Self { new_series: u32::from_le_bytes(hash::cut(&[&seed.to_le_bytes()])), ..Self::default() }
+    }
+
+    /// The node's own beam comes first, since anybody may subscribe.
+    fn shape(&self, now: Uptime) -> Option<FountainShape> {
+        self.own_shape.or(self.subscribed.filter(|(_, until)| now < *until).map(|(shape, _)| shape))
+    }
+
+    /// Returns whether that changes the node's editions.
+    pub fn note_subscriber(&mut self, now: Uptime, symbol_size: u16) -> bool {
+        let before = self.shape(now);
+        let least = before.into_iter().chain(FountainShape::subscribed(symbol_size)).min();
+        self.subscribed = least.map(|shape| (shape, now + SUBSCRIPTION_US));
+        let has_changed = self.shape(now) != before;
+        if has_changed {
+            self.listed.clear();
+        }
+        has_changed
+    }
+
     pub fn unsigned(&self) -> Option<Edition> {
         self.unsigned.as_ref().map(|minted| minted.edition)
     }
@@ -63,7 +93,17 @@ impl Spring {
         payloads: &Payloads,
         agenda: &mut Agenda,
     ) {
-        let Some(shape) = self.shape else { return };
+        let shape = self.shape(now);
+        let wanted = shape.filter(|shape| !catalog.is_issuers && catalog.classes.len() >= shape.least_classes);
+        if wanted.is_some() && self.subscription.is_none() {
+            agenda.announce_plan();
+        }
+        let held = || heard.last_table().filter(|it| catalog.descriptions.iter().any(|signed| **signed == *it));
+        self.subscription = wanted.map(|FountainShape { symbol_size, .. }| Subscription {
+            held: held().map_or(Version::NONE, |edition| edition.version),
+            symbol_size,
+        });
+        let Some(shape) = shape else { return };
         if self.version.epoch() < catalog.trust.epoch() {
             (self.on_air, self.unsigned, self.listed, self.drafted_at) = Default::default();
         }
@@ -127,10 +167,28 @@ impl Spring {
         let least = [catalog.heartbeat_counter(), Version::new(catalog.trust.epoch(), 0)];
         self.version = own.chain(least).fold(Version(self.version.0 + 1), Version::max);
         (self.listed, self.drafted_at, self.stale_since, self.revoked_at) = (listed.clone(), Some(now), None, None);
-        let previous = self.on_air.as_ref().map(|it| it.minted.table.clone()).unwrap_or_default();
         let FountainShape { symbol_size, room_bytes, .. } = shape;
-        let (most_ending_bytes, time) = (shape.most_ending_bytes(), catalog.signed_time());
-        Some(Draft { version: self.version, symbol_size, room_bytes, most_ending_bytes, time, listed, previous })
+        self.new_series = self.new_series.wrapping_add(1);
+        // An edition that waits for its signature may yet go on the air, so the series goes on from that.
+        let before = self.unsigned.as_ref().or(self.on_air.as_ref().map(|it| &it.minted));
+        let before = before.filter(|it| it.edition.symbol_size == symbol_size);
+        let series = before.map_or(self.new_series.to_le_bytes(), |it| it.edition.series);
+        let (previous, time) = (before.map(|it| it.table.clone()).unwrap_or_default(), catalog.signed_time());
+        let is_old = |version: Version| Timestamp(version.counter()).unix_ms() + HALF_LACKED_MS < time.unix_ms();
+        let settled = catalog.descriptions.iter().filter(|it| it.series == series && is_old(it.version));
+        let settled_bytes = settled.map(|it| it.table_len.into()).max().unwrap_or(0);
+        let (version, most_ending_bytes) = (self.version, shape.most_ending_bytes());
+        Some(Draft {
+            version,
+            symbol_size,
+            room_bytes,
+            most_ending_bytes,
+            time,
+            listed,
+            previous,
+            series,
+            settled_bytes,
+        })
     }
 }
 

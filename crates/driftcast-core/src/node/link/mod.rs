@@ -51,6 +51,7 @@ use self::tuning::Timing;
 use self::view::Context;
 pub use self::view::{Effects, View, needy};
 use self::wire::Peer;
+pub use self::wire::SUBSCRIPTION_US;
 use super::LinkStatus;
 use super::agenda::News;
 use crate::Uptime;
@@ -257,6 +258,7 @@ impl Link {
                 peer.hear_state(cx, *state);
                 self.pacer.hasten(now, peer.ceiling().rate_bps);
             }
+            (Driver::Peer(peer), Part::Subscription(subscription)) => peer.editions.hear(cx, *subscription),
             (Driver::Peer(peer), Part::Head(_)) => peer.hear_head(now),
             (Driver::Peer(peer), Part::Advert(advert)) => peer.hear_advert(cx, advert),
             (Driver::Peer(peer), Part::Request(request)) => peer.hear_request(cx, request),

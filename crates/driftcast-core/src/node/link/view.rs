@@ -14,6 +14,7 @@ use crate::node::plan::{Setbacks, Wanted};
 use crate::offers::is_deliverable;
 use crate::payload::PayloadId;
 use crate::statement::{Release, Statement};
+use crate::wire::fountain::Subscription;
 use crate::wire::{Advert, Inventory};
 use crate::{Uptime, Version};
 
@@ -27,6 +28,8 @@ pub struct View<'a> {
     pub setbacks: &'a Setbacks,
     /// The edition of the fountain that a beam may send.
     pub fountain: Option<&'a super::OnAir>,
+    /// What the node asks of wires, if it needs editions that it cannot sign.
+    pub subscription: Option<Subscription>,
 }
 
 /// All that a link does to the node: it orders symbols to be minted, and it counts.

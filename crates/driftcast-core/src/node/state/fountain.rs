@@ -12,8 +12,14 @@ use crate::{Now, Uptime};
 impl State {
     /// The fountain suits the slowest beam that the node has had, so that it is ready when a satellite's next pass begins.
     pub fn note_beam(&mut self, now: Uptime, shape: FountainShape) {
-        self.spring.shape = self.spring.shape.into_iter().chain([shape]).min();
+        self.spring.own_shape = self.spring.own_shape.into_iter().chain([shape]).min();
         self.tend_fountain(now, false);
+    }
+
+    pub fn hear_subscription(&mut self, now: Uptime, symbol_size: u16) {
+        if self.spring.note_subscriber(now, symbol_size) {
+            self.tend_fountain(now, false);
+        }
     }
 
     pub fn hear_fountain(&mut self, now: Uptime, tag: [u8; 2], branch: &Branch<'_>) {
@@ -27,8 +33,12 @@ impl State {
     pub(super) fn tend_fountain(&mut self, now: Uptime, even_if_early: bool) {
         let Self { collector, spring, catalog, payloads, agenda, .. } = self;
         agenda.timers.set(Timer::Fountain, None);
-        if std::mem::take(&mut agenda.has_new_description) {
+        let has_new_description = std::mem::take(&mut agenda.has_new_description);
+        if has_new_description {
             collector.check_waiting(catalog, agenda);
+        }
+        // A wire may bring an edition's payloads after its table, and then no symbol follows them.
+        if has_new_description || spring.subscription.is_some() {
             collector.solve_if_ready(now, catalog, payloads, agenda);
         }
         collector.save(now, even_if_early, self.config.storage_cap_bytes.saturating_sub(self.planned_bytes), agenda);

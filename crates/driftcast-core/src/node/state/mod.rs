@@ -113,7 +113,7 @@ impl State {
         let mints = Mints::new(Commons::new(config.memory_bytes, seed));
         let mut state = Self {
             collector: Collector::restore(fountain, catalog.trust.epoch()),
-            spring: Spring::default(),
+            spring: Spring::new(seed),
             config,
             is_on_battery: false,
             clock,
@@ -155,6 +155,7 @@ impl State {
             wanted: &self.wanted,
             setbacks: &self.setbacks,
             fountain,
+            subscription: self.spring.subscription,
         };
         (
             view,

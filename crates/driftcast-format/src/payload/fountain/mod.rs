@@ -6,16 +6,19 @@
 //! are [solved](solve) together.
 
 mod mint;
+mod revision;
 mod solve;
 mod table;
 #[cfg(test)]
 mod tests;
+mod unit;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::mint::Minted;
 pub use self::solve::{Heard, Shortfall, Solution, solve};
-pub use self::table::{Entry, Known, MAX_UNITS, Table, Unit, UnitName};
+pub use self::table::Table;
+pub use self::unit::{Entry, Known, MAX_UNITS, Unit, UnitName};
 use super::{CODEC_LINEAR, Digest, Node, PayloadSpec};
 use crate::Version;
 
@@ -30,17 +33,19 @@ pub const PATTERN_LEAVES: u32 = 32;
 pub const MAX_SYMBOLS: usize = 768;
 /// The sizes that a symbol may have. It must also be a multiple of [`STRIPES`].
 pub const SYMBOL_BYTES: std::ops::RangeInclusive<usize> = 160..=400;
-/// Room for a table of [`MAX_UNITS`].
-const MAX_TABLE_BYTES: u16 = 2048;
+/// The longest table. One revision with [`MAX_UNITS`] fits.
+pub const MAX_TABLE_BYTES: u16 = 2048;
 
 /// What a description signs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Edition {
     /// Rises with each edition, and has the epoch in it.
     pub version: Version,
+    /// Editions that have this in common add their revisions to the same [`Table`].
+    pub series: [u8; 4],
     /// The bytes in one symbol.
     pub symbol_size: u16,
-    /// The length of the encoded [`Table`].
+    /// The length of the table's revisions.
     pub table_len: u16,
     /// How many of each [`PATTERN_LEAVES`] code the table.
     pub table_leaves: u8,
@@ -55,7 +60,7 @@ pub struct Edition {
 /// What one leaf codes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Window {
-    /// The encoded table.
+    /// The table's revisions.
     Table,
     /// The urgent entries, so that they can be solved before the rest.
     Urgent,
@@ -69,7 +74,14 @@ impl Edition {
         let size = usize::from(self.symbol_size);
         (SYMBOL_BYTES.contains(&size) && size % STRIPES == 0)
             && (1..=MAX_TABLE_BYTES).contains(&self.table_len)
+            && self.table_leaves > 0
             && u32::from(self.table_leaves) + u32::from(self.urgent_leaves) <= PATTERN_LEAVES
+    }
+
+    /// Whether the shorter of the two tables is the start of the other.
+    pub fn is_in_series_of(&self, other: &Self) -> bool {
+        (self.version.epoch(), self.series, self.symbol_size)
+            == (other.version.epoch(), other.series, other.symbol_size)
     }
 
     /// What stands for the edition in a frame.
@@ -82,11 +94,14 @@ impl Edition {
         self.spec(u64::from(LEAVES / super::geometry::EXPANSION) * u64::from(self.symbol_size))
     }
 
-    /// Each pattern has the table's leaves first, so that a new edition can be used at once. The urgent ones are spread
-    /// evenly over the rest.
+    /// The table's leaves are spread evenly over each pattern, from its first. The urgent ones are spread evenly over the rest.
     pub fn window(&self, leaf: u32) -> Window {
-        let Some(place) = (leaf % PATTERN_LEAVES).checked_sub(self.table_leaves.into()) else { return Window::Table };
-        let (urgent, rest) = (u32::from(self.urgent_leaves), PATTERN_LEAVES - u32::from(self.table_leaves));
+        let (leaf, table) = (leaf % PATTERN_LEAVES, u32::from(self.table_leaves));
+        if leaf * table % PATTERN_LEAVES < table {
+            return Window::Table;
+        }
+        let place = leaf - (leaf * table).div_ceil(PATTERN_LEAVES);
+        let (urgent, rest) = (u32::from(self.urgent_leaves), PATTERN_LEAVES - table);
         if place * urgent % rest < urgent { Window::Urgent } else { Window::All }
     }
 

@@ -21,14 +21,18 @@ fn content(count: u64) -> (Vec<Entry>, Known) {
 }
 
 fn mint(entries: &[Entry], urgent_entries: u8, known: &Known) -> Minted {
-    let table = Table { urgent_entries, entries: entries.to_vec() };
+    mint_table(Table::default().revised(urgent_entries, entries.to_vec()), known)
+}
+
+fn mint_table(table: Table, known: &Known) -> Minted {
     let edition = Edition {
         version: Version(1),
+        series: [1; 4],
         symbol_size: SYMBOL_SIZE,
-        table_len: table.to_bytes().len() as u16,
+        table_len: table.revisions().len() as u16,
         table_leaves: 4,
         urgent_leaves: 7,
-        digest: crate::hash::cut(&[&table.to_bytes()]),
+        digest: crate::hash::cut(&[table.revisions()]),
         root: Node::default(),
     };
     Minted::new(edition, table, known)
@@ -38,6 +42,13 @@ fn hear(minted: &Minted, window: Window, count: usize) -> Heard {
     let leaves = (100..LEAVES).filter(|leaf| minted.edition.window(*leaf) == window).take(count);
     let symbols = leaves.map(|leaf| (leaf, Bytes::copy_from_slice(minted.symbol(leaf)))).collect();
     Heard { edition: minted.edition, table: minted.table.clone().into(), symbols }
+}
+
+/// The table of the last of `heard`.
+fn solve_table(held: &Table, heard: &[Heard]) -> Option<Table> {
+    let wanted = heard.last()?.edition;
+    let symbols = heard.iter().map(|it| (it.edition, it.symbols.iter().map(|(leaf, symbol)| (*leaf, &symbol[..]))));
+    Table::from_revisions(&wanted, &held.solve(&wanted, symbols)?)
 }
 
 fn only(known: &Known, entries: &[Entry]) -> Known {
@@ -98,10 +109,55 @@ fn any_two_of_its_leaves_give_the_table() {
     let (entries, all) = content(40);
     let heard = hear(&mint(&entries, 3, &all), Window::Table, 6);
     let from = |places: &[usize]| {
-        Table::solve(&heard.edition, places.iter().map(|at| (heard.symbols[*at].0, &heard.symbols[*at].1[..])))
+        let symbols = places.iter().map(|at| heard.symbols[*at].clone()).collect();
+        solve_table(&Table::default(), &[Heard { symbols, ..heard.clone() }])
     };
     assert_eq!(from(&[3]), None);
-    assert_eq!([from(&[0, 5]), from(&[2, 3])], [(); 2].map(|()| Some(Some(Table::clone(&heard.table)))));
+    assert_eq!([from(&[0, 5]), from(&[2, 3])], [(); 2].map(|()| Some(Table::clone(&heard.table))));
+}
+
+#[test]
+fn a_listener_needs_only_the_revisions_that_it_lacks_and_they_give_the_tables_between() {
+    let (mut entries, all) = content(64);
+    let mut editions = vec![mint(&entries, 0, &all)];
+    for changed in [0..12, 12..24] {
+        changed.for_each(|place| entries[place].ending.push(UnitName::of(&[place as u8]).at(0)));
+        editions.push(mint_table(editions[editions.len() - 1].table.revised(2, entries.clone()), &all));
+    }
+    let heard = [1, 2].map(|place| hear(&editions[place], Window::Table, 1));
+    assert_eq!(solve_table(&Table::default(), &heard), None);
+    assert_eq!(solve_table(&editions[0].table, &heard[1..]), None);
+    let last = solve_table(&editions[0].table, &heard).unwrap();
+    for Minted { edition, table, .. } in editions {
+        assert_eq!(Table::from_revisions(&edition, last.revisions()), Some(table));
+    }
+}
+
+#[test]
+fn each_pattern_has_the_stated_leaves_of_each_window() {
+    let (entries, all) = content(1);
+    let mut edition = mint(&entries, 0, &all).edition;
+    for (table, urgent) in (1..=32).flat_map(|table| (0..=32 - table).map(move |urgent| (table, urgent))) {
+        (edition.table_leaves, edition.urgent_leaves) = (table, urgent);
+        let count = |window| (0..PATTERN_LEAVES).filter(|leaf| edition.window(*leaf) == window).count() as u8;
+        assert_eq!([Window::Table, Window::Urgent].map(count), [table, urgent]);
+    }
+}
+
+#[test]
+fn a_revision_that_names_what_the_table_before_lacks_is_refused() {
+    let (entries, all) = content(40);
+    let Minted { edition, table, .. } = mint(&entries, 0, &all);
+    let is_valid = |revision: &[u8]| {
+        let bytes = [table.revisions(), revision].concat();
+        let mut edition = edition;
+        edition.table_len = bytes.len() as u16;
+        Table::from_revisions(&edition, &bytes).is_some()
+    };
+    let extend = |from: u8, kept: u8| encoding::encode(&([0, 1, 2, from, kept], &entries[0]));
+    assert!(is_valid(&[0, 1, 0, 1, 39]) && is_valid(&extend(39, 1)));
+    let beyond = [vec![0, 1, 0, 1, 40], vec![0, 2, 0, 0, 40, 0, 0, 40], extend(40, 1), extend(39, 2), vec![0]];
+    assert!(!beyond.iter().any(|revision| is_valid(revision)));
 }
 
 #[test]
@@ -109,10 +165,10 @@ fn a_table_beyond_the_limits_is_refused() {
     let (entries, all) = content(1);
     let (edition, unit) = (mint(&entries, 0, &all).edition, entries[0].statement);
     let is_valid = move |urgent_entries: u8, entries: usize, units: usize, len: u32| {
-        let bytes = encoding::encode(&(urgent_entries, vec![(unit, vec![([0u8; 4], len); units]); entries]));
+        let bytes = encoding::encode(&(urgent_entries, vec![(1u8, unit, vec![([0u8; 4], len); units]); entries]));
         let mut edition = edition;
         edition.table_len = bytes.len() as u16;
-        Table::from_bytes(&edition, &bytes).is_some()
+        Table::from_revisions(&edition, &bytes).is_some()
     };
     assert!(is_valid(64, 64, 3, 1000));
     let beyond = [(2, 1, 1, 9), (0, 65, 1, 9), (0, 64, 4, 9), (0, 1, 1, 0), (0, 1, 1, 240_000), (0, 1, 200, u32::MAX)];

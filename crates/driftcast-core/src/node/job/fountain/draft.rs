@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 
 use super::stock::{cut, statement_unit};
-use crate::payload::fountain::{Edition, Entry, Known, Minted, PATTERN_LEAVES, Table, UnitName, Window};
+use crate::payload::fountain::{
+    Edition, Entry, Known, MAX_TABLE_BYTES, Minted, PATTERN_LEAVES, Table, UnitName, Window,
+};
 use crate::payload::{MAX_LINEAR_BYTES, Node};
 use crate::statement::Release;
 use crate::storage::{Key, Storage};
@@ -15,8 +17,8 @@ use crate::{Timestamp, Version, encoding, hash};
 pub const LEAST_ENTRIES: usize = 6;
 /// A listener can use no symbol without the table, and a table of this many comes within a minute's stay.
 const MOST_UNITS: usize = 192;
-/// The table has this many more leaves in each pattern than it has symbols, within these limits.
-const SPARE_TABLE_LEAVES: usize = 2;
+/// Each pattern has the revisions that many listeners lack, and this many have the whole table, within these limits on its leaves.
+const TABLE_PATTERNS: usize = 2;
 const LEAST_TABLE_LEAVES: usize = 2;
 const MOST_TABLE_LEAVES: usize = 5;
 /// A listener that lacks all the urgent entries has them after about this many patterns, or a minute and a half at 4 kbit/s.
@@ -24,7 +26,7 @@ const URGENT_PATTERNS: f64 = 2.75;
 /// That allows for chance in what is lost, which grows with the square root of the number of symbols.
 const URGENT_DEVIATIONS: f64 = 3.0;
 /// A revocation of this age counts half, as many listeners have it. Its weight then falls with the fourth power of its age.
-const HALF_LACKED_MS: f64 = 1_800_000.0;
+pub const HALF_LACKED_MS: i64 = 1_800_000;
 
 /// A release that an edition should have.
 #[derive(Clone, PartialEq, Eq)]
@@ -43,8 +45,11 @@ pub struct Draft {
     /// The time of the newest heartbeat.
     pub time: Timestamp,
     pub listed: Vec<Listed>,
-    /// The table of the edition before.
+    /// The table of the edition before, and its series.
     pub previous: Table,
+    pub series: [u8; 4],
+    /// How much of that table is so old that most listeners have it.
+    pub settled_bytes: usize,
 }
 
 /// One release's units: its statement, and then those of its ending from the last backward.
@@ -61,7 +66,7 @@ impl Choice<'_> {
         let age_ms = (time.unix_ms() - self.listed.urgent_at?.unix_ms()).max(0) as f64;
         Some(
             self.units[..self.count].iter().map(Bytes::len).sum::<usize>() as f64
-                / (1.0 + (age_ms / HALF_LACKED_MS).powi(4)),
+                / (1.0 + (age_ms / HALF_LACKED_MS as f64).powi(4)),
         )
     }
 }
@@ -74,26 +79,34 @@ impl Draft {
         self.fill(&mut choices);
         choices.retain(|choice| choice.count > 0);
         let lacked_bytes = choices.iter().filter_map(|choice| choice.lacked_urgent_bytes(self.time)).sum();
-        let (table, known) = self.lay_out(choices);
-        let bytes = table.to_bytes();
-        let [table_leaves, urgent_leaves] = self.leaves(&table, bytes.len(), lacked_bytes);
+        let (mut table, known) = self.lay_out(choices);
+        let (mut series, mut settled_bytes) = (self.series, self.settled_bytes);
+        if table.revisions().len() > MAX_TABLE_BYTES.into() {
+            table = Table::default().revised(table.urgent_entries, table.entries);
+            (series, settled_bytes) = (hash::cut(&[&series]), 0);
+        }
+        let bytes = table.revisions();
+        let [table_leaves, urgent_leaves] = self.leaves(&table, settled_bytes, lacked_bytes);
         let edition = Edition {
             version: self.version,
+            series,
             symbol_size: self.symbol_size,
             table_len: bytes.len() as u16,
             table_leaves,
             urgent_leaves,
-            digest: hash::cut(&[b"driftcast edition\0", &encoding::encode(&self.version), &bytes]),
+            digest: hash::cut(&[b"driftcast edition\0", &encoding::encode(&self.version), bytes]),
             root: Node::default(),
         };
         (table.entries.len() >= LEAST_ENTRIES).then(|| Minted::new(edition, table, &known))
     }
 
     /// The table's leaves of each pattern, and the urgent entries'. They have only what the routine entries' ten minutes spare.
-    fn leaves(&self, table: &Table, table_bytes: usize, lacked_bytes: f64) -> [u8; 2] {
+    fn leaves(&self, table: &Table, settled_bytes: usize, lacked_bytes: f64) -> [u8; 2] {
         let routine_bytes = table.content_bytes(Window::All) - table.content_bytes(Window::Urgent);
         let spare = (f64::from(PATTERN_LEAVES) * (1.0 - routine_bytes as f64 / self.room_bytes as f64)) as usize;
-        let wanted = table_bytes.div_ceil(self.symbol_size.into()) + SPARE_TABLE_LEAVES;
+        let table_bytes = table.revisions().len();
+        let for_newcomers = table_bytes.div_ceil(TABLE_PATTERNS * usize::from(self.symbol_size));
+        let wanted = table_bytes.saturating_sub(settled_bytes).div_ceil(self.symbol_size.into()).max(for_newcomers);
         let table_leaves = wanted.min(spare / 2).clamp(LEAST_TABLE_LEAVES, MOST_TABLE_LEAVES);
         let symbols = lacked_bytes / f64::from(self.symbol_size);
         let urgent_leaves = ((symbols + URGENT_DEVIATIONS * symbols.sqrt()) / URGENT_PATTERNS).ceil() as usize;
@@ -135,32 +148,31 @@ impl Draft {
         }
     }
 
-    /// A unit keeps its stripe from one edition to the next. New ones follow the newest end to end, so that whoever lacks all
-    /// since some time lacks as much in each stripe.
+    /// A unit keeps its stripe from one edition to the next. New ones follow the newest of their window end to end, so that
+    /// whoever lacks all since some time lacks as much in each stripe.
     fn lay_out(&self, mut choices: Vec<Choice<'_>>) -> (Table, Known) {
         let mut placed: BTreeMap<_, _> = self.previous.units(Window::All).map(|unit| (unit.name(), unit)).collect();
-        let (mut known, mut stripe) = (Known::new(), self.next_stripe());
-        let mut place = |bytes: &Bytes| {
-            let name = UnitName::of(bytes);
-            known.insert(name, bytes.clone());
-            *placed.entry(name).or_insert_with(|| {
-                let unit = name.at(stripe);
-                stripe = unit.cells(self.symbol_size).end;
-                unit
-            })
-        };
+        let mut known = Known::new();
         choices.sort_by_key(|choice| choice.listed.release.version);
-        let (mut urgent, mut routine) = (Vec::new(), Vec::new());
-        for Choice { listed, units, count } in choices {
-            let ending = units[1..count].iter().rev().map(&mut place).collect();
-            if listed.urgent_at.is_some() { &mut urgent } else { &mut routine }
-                .push(Entry { ending, statement: place(&units[0]) });
-        }
-        (Table { urgent_entries: urgent.len() as u8, entries: [urgent, routine].concat() }, known)
-    }
-
-    /// Where the previous edition's last entry ends.
-    fn next_stripe(&self) -> usize {
-        self.previous.entries.last().map_or(0, |entry| entry.statement.cells(self.symbol_size).end)
+        let mut entries = |is_urgent: bool, before: &[Entry]| {
+            let mut stripe = before.last().map_or(0, |entry| entry.statement.cells(self.symbol_size).end);
+            let mut place = |bytes: &Bytes| {
+                let name = UnitName::of(bytes);
+                known.insert(name, bytes.clone());
+                *placed.entry(name).or_insert_with(|| {
+                    let unit = name.at(stripe);
+                    stripe = unit.cells(self.symbol_size).end;
+                    unit
+                })
+            };
+            let own = choices.iter().filter(|choice| choice.listed.urgent_at.is_some() == is_urgent);
+            Vec::from_iter(own.map(|Choice { units, count, .. }| Entry {
+                ending: units[1..*count].iter().rev().map(&mut place).collect(),
+                statement: place(&units[0]),
+            }))
+        };
+        let (urgent, routine) = self.previous.entries.split_at(self.previous.urgent_entries.into());
+        let (urgent, routine) = (entries(true, urgent), entries(false, routine));
+        (self.previous.revised(urgent.len() as u8, [urgent, routine].concat()), known)
     }
 }

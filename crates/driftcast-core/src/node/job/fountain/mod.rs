@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-pub use self::draft::{Draft, LEAST_ENTRIES, Listed};
+pub use self::draft::{Draft, HALF_LACKED_MS, LEAST_ENTRIES, Listed};
 pub use self::stock::Stock;
 use super::JobKind;
 use crate::node::prefix::Pieces;

@@ -3,7 +3,6 @@
 //! Each frame has one symbol with a short proof. Between them come the description, and anchors that reach both ways, so
 //! that a symbol can be checked if any of several has been heard.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use fastrand::Rng;
@@ -42,8 +41,10 @@ const CONTENT_PART: f64 = 0.56;
 const ENDING_PARTS: u64 = 8;
 /// The table takes this much more airtime than the statements of a plain lane.
 const TABLE_MARGIN: f64 = 1.07;
-/// Each edition costs the listeners of that moment a table, so a routine release may wait this long for the next.
+/// Each edition costs the listeners of that moment a description, an anchor and a leaf of its table. So a routine
+/// release may wait this long for the next.
 pub const LONGEST_GAP_US: u64 = 240_000_000;
+const TYPICAL_BEAM: LinkConfig = LinkConfig { kind: LinkKind::SendOnly, rate_bps: 4000, mtu: 256, frame_overhead: 28 };
 const TEN_MINUTES_US: u64 = 600_000_000;
 
 /// The fountain that suits a beam.
@@ -67,6 +68,12 @@ impl FountainShape {
             symbol_size: (size - size % STRIPES) as u16,
             room_bytes: ((symbol_bytes as f64 * CONTENT_PART) as u64).min(most_bytes as u64),
         })
+    }
+
+    /// The shape for another node's beam. Anybody may subscribe, so only the size of the symbols is taken from that.
+    pub fn subscribed(symbol_size: u16) -> Option<Self> {
+        let mtu = usize::from(symbol_size).max(*SYMBOL_BYTES.start()) + FRAME_BYTES;
+        Self::of(&LinkConfig { mtu, ..TYPICAL_BEAM })
     }
 
     pub fn most_ending_bytes(&self) -> u64 {
@@ -106,6 +113,19 @@ impl OnAir {
         usize::from(self.description.symbol_size) + FRAME_BYTES
     }
 
+    /// How many frames give the description and the table alone, with a leaf to spare.
+    pub fn table_frames(&self) -> u32 {
+        1 + 2 * (u32::from(self.description.table_len.div_ceil(self.description.symbol_size)) + 1)
+    }
+
+    /// One of those. After the description, each leaf follows its own anchor.
+    pub fn table_frame(&self, number: u32) -> Option<Vec<u8>> {
+        let Some(number) = number.checked_sub(1) else { return Some(description_frame(&self.description)) };
+        let leaf = number / 2 * PATTERN_LEAVES;
+        let anchor = Span { height: PROOF_HEIGHT, first: leaf >> PROOF_HEIGHT, count: 1, top: LEAVES.ilog2() as u8 };
+        branch_frame(&self.minted, &if number % 2 == 0 { anchor } else { Span::leaves(leaf..leaf + 1, PROOF_HEIGHT) })
+    }
+
     /// One of the frames of an endless run.
     fn frame(&self, number: u32, mtu: usize) -> Option<Vec<u8>> {
         let first = number / ROUND_FRAMES * ROUND_LEAVES % LEAVES;
@@ -138,34 +158,23 @@ pub struct FountainLane {
     on_air: OnAir,
     pub mtu: usize,
     next: u32,
-    /// The last frames of the edition before.
-    closing: VecDeque<Vec<u8>>,
 }
 
 impl FountainLane {
-    /// It starts with the description and the table, in a random pattern, so that blind senders seldom repeat each other.
+    /// It starts with the description, in a random pattern, so that blind senders seldom repeat each other.
     pub fn new(on_air: &OnAir, mtu: usize, rng: &mut Rng) -> Self {
         let next = rng.u32(..LEAVES / PATTERN_LEAVES) * PATTERN_FRAMES;
-        Self { on_air: on_air.clone(), mtu, next, closing: VecDeque::new() }
+        Self { on_air: on_air.clone(), mtu, next }
     }
 
-    /// An edition ends as it began. Otherwise a listener who came since its last table could never use what it has heard.
     pub fn go_on_to(self, on_air: &OnAir, rng: &mut Rng) -> Self {
-        if self.on_air.description == on_air.description {
-            return self;
-        }
-        let first = self.next.next_multiple_of(PATTERN_FRAMES);
-        let frames = first..first + OPENING_FRAMES + u32::from(self.on_air.description.table_leaves);
-        let closing = frames.filter_map(|number| self.on_air.frame(number, self.mtu)).collect();
-        Self { closing, ..Self::new(on_air, self.mtu, rng) }
+        if self.on_air.description == on_air.description { self } else { Self::new(on_air, self.mtu, rng) }
     }
 
     pub fn next_frame(&mut self, counters: &mut Counters) -> Option<Vec<u8>> {
-        let frame = self.closing.pop_front().or_else(|| {
-            let number = self.next;
-            self.next = (number + 1) % (LEAVES / PATTERN_LEAVES * PATTERN_FRAMES);
-            self.on_air.frame(number, self.mtu)
-        })?;
+        let number = self.next;
+        self.next = (number + 1) % (LEAVES / PATTERN_LEAVES * PATTERN_FRAMES);
+        let frame = self.on_air.frame(number, self.mtu)?;
         match wire::parts(&frame).next() {
             Some(Part::Fountain { branch, .. }) => {
                 let symbol_bytes = if branch.has_symbols { branch.content.len() } else { 0 };

@@ -3,6 +3,7 @@
 //! Reports carry timestamps and their echoes, as TCP's do (RFC 7323). They measure the round trip, and tell the sender
 //! what was still on its way when a request was made, so that nothing is sent twice however long the path is.
 
+mod editions;
 mod pace;
 mod pages;
 mod portion;
@@ -16,6 +17,8 @@ use std::hash::{Hash, Hasher};
 use fastrand::Rng;
 use rustc_hash::FxHasher;
 
+use self::editions::Editions;
+pub use self::editions::SUBSCRIPTION_US;
 use self::pace::Pace;
 use self::pages::Pages;
 use self::portion::Portion;
@@ -49,6 +52,7 @@ const NEWS_DOUBLINGS: u8 = 3;
 pub struct Peer {
     pub timers: Timers,
     pub outbox: Outbox,
+    pub editions: Editions,
     pub quiet: Quiet,
     /// See [`Node::relay_all`](crate::node::Node::relay_all).
     pub relays_all: bool,
@@ -132,6 +136,7 @@ impl Peer {
             pages: Pages::new(&mut rng),
             timers: Timers::new(Timing::new(config, Path::default()), rng),
             outbox: Outbox::new(link, origins),
+            editions: Editions::default(),
             quiet: Quiet::default(),
             config,
             path: Path::default(),
@@ -423,6 +428,7 @@ impl Peer {
         self.portions.retain(|id, _| cx.view.partial(*id).is_some());
         self.outbox.streams.on_change(cx, &self.timers.timing);
         let is_from_peer = news.link == Some(self.outbox.streams.link());
+        self.editions.on_change(cx, is_from_peer && !news.statements.is_empty());
         let has_urgent_news = self.read_synopsis(cx);
         self.review_classes(cx);
         self.has_given_urgent |= has_urgent_news && is_from_peer;
@@ -520,7 +526,8 @@ impl Peer {
 
     pub fn send_at(&self, allowance: Allowance) -> Option<Uptime> {
         let report_at = self.next_report(allowance).map(|(at, _)| at);
-        report_at.into_iter().chain(self.outbox.send_at(&self.timers.timing, allowance, ungoverned)).min()
+        let outbox_at = self.outbox.send_at(&self.timers.timing, allowance, ungoverned);
+        [report_at, outbox_at, self.editions.send_at(&self.config, allowance)].into_iter().flatten().min()
     }
 
     pub fn poll(&mut self, cx: &mut Context<'_>, out: &mut Vec<u8>) -> Traffic {
@@ -529,6 +536,7 @@ impl Peer {
         let is_due = |at: Option<Uptime>| at.is_some_and(|at| at <= cx.now);
         let says_nothing = self.is_consistent && self.need.is_none();
         let gives_way = says_nothing && is_due(self.outbox.send_at(&self.timers.timing, cx.allowance, ungoverned));
+        let has_edition_due = is_due(self.editions.send_at(&self.config, cx.allowance));
         let report = self.next_report(cx.allowance).filter(|(at, _)| *at <= cx.now && !gives_way);
         match (self.outbox.poll(cx, &mut self.timers, report.is_some(), ungoverned, out), report) {
             (Next::Statements(traffic) | Next::Symbols { traffic, .. }, _) => {
@@ -540,6 +548,10 @@ impl Peer {
                 traffic
             }
             (Next::Report, Some((_, reason))) => self.write_report(cx, reason, out),
+            _ if has_edition_due => {
+                self.editions.write(cx, self.ceiling().mtu, out);
+                Traffic::Ordinary
+            }
             _ => Traffic::Ordinary,
         }
     }

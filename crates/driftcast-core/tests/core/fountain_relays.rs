@@ -1,0 +1,119 @@
+//! The fountain of a relay that has a beam and no key, and hears the issuer only over wires.
+
+use driftcast_core::Version;
+use driftcast_core::node::{LinkConfig, LinkId, LinkKind};
+use driftcast_core::wire::fountain::Subscription;
+
+use crate::fountains::{BEAM, Uplink, airtime_us, is_fountains, play};
+use crate::rig::*;
+
+const WIRE: LinkConfig = LinkConfig { kind: LinkKind::Wire, rate_bps: 1_000_000, mtu: 1400, frame_overhead: 28 };
+const TICK_US: u64 = 20_000;
+
+/// An issuer with no beam, a gateway and a relay, in a row.
+struct Chain {
+    uplink: Uplink,
+    gateway: Device,
+    onward: LinkId,
+    relay: Device,
+    beam: Option<LinkId>,
+    /// The frames of the fountain that the wires have carried.
+    wired_frames: usize,
+}
+
+impl Chain {
+    fn new(classes: usize, has_beam: bool) -> Self {
+        let uplink = Uplink::with_link(classes, 1500, WIRE);
+        let [mut gateway, mut relay] = [3, 4].map(|seed| Device::new(&uplink.signer, seed, WIRE));
+        let onward = gateway.node.add_link(gateway.now, WIRE);
+        let beam = has_beam.then(|| relay.node.add_link(relay.now, BEAM));
+        Self { uplink, gateway, onward, relay, beam, wired_frames: 0 }
+    }
+
+    /// Returns what the relay's beam sends in that time.
+    fn run(&mut self, seconds: u64, loses_fountain: bool) -> Vec<Vec<u8>> {
+        let (mut beamed, mut frame) = (Vec::new(), Vec::new());
+        for _ in 0..seconds * SECOND / TICK_US {
+            self.uplink.sign_if_due();
+            let mut devices = [&mut self.uplink.device, &mut self.gateway, &mut self.relay];
+            let wires = [[(0, devices[0].link), (1, devices[1].link)], [(1, self.onward), (2, devices[2].link)]];
+            for [(from, out), (to, into)] in wires.into_iter().flat_map(|[a, b]| [[a, b], [b, a]]) {
+                if devices[from].node.poll_frame(devices[from].now, out, &mut frame).is_some() {
+                    self.wired_frames += usize::from(is_fountains(&frame));
+                    if !(loses_fountain && is_fountains(&frame)) {
+                        devices[to].node.receive(devices[to].now, into, &frame);
+                    }
+                }
+            }
+            devices.iter_mut().for_each(|device| device.pass(TICK_US));
+            let sent = self.beam.and_then(|beam| self.relay.node.poll_frame(self.relay.now, beam, &mut frame));
+            beamed.extend(sent.map(|_| frame.clone()));
+        }
+        beamed
+    }
+
+    fn lacked_after_ten_minutes(&mut self) -> usize {
+        let (mut truck, frames) = (self.uplink.listener(), self.run(600, false));
+        assert!(frames.iter().map(|frame| airtime_us(frame)).sum::<u64>() < 602 * SECOND);
+        play(&mut truck, &frames, 0.2);
+        self.uplink.lacked_by(&truck)
+    }
+}
+
+#[test]
+fn a_relay_two_wires_from_the_issuer_beams_sixty_four_classes_in_ten_minutes() {
+    let mut chain = Chain::new(64, true);
+    chain.run(30, false);
+    assert_eq!(chain.lacked_after_ten_minutes(), 0);
+
+    let mut truck = chain.uplink.newest.iter().fold(chain.uplink.listener(), Device::holding);
+    chain.uplink.add_to(0, 400, true);
+    play(&mut truck, &Vec::from_iter(chain.run(180, false).into_iter().filter(|frame| is_fountains(frame))), 0.0);
+    assert_eq!(chain.uplink.lacked_by(&truck), 0);
+}
+
+#[test]
+#[should_panic = "an open bug"]
+fn a_relay_that_is_fed_by_parcels_beams_sixty_four_classes_in_ten_minutes() {
+    let mut uplink = Uplink::new(64, 1500);
+    uplink.device = uplink.newest.iter().fold(Device::new(&uplink.signer, 3, BEAM), Device::holding);
+    let mut truck = uplink.listener();
+    play(&mut truck, &uplink.send(600), 0.2);
+    assert!(uplink.lacked_by(&truck) == 0, "an open bug");
+}
+
+#[test]
+fn an_edition_that_the_wires_have_lost_comes_again_after_a_heartbeat() {
+    let mut chain = Chain::new(64, true);
+    assert!(!chain.run(60, true).iter().any(|frame| is_fountains(frame)));
+    let statements = vec![chain.uplink.signer.heartbeat(START_MS + 300_000)];
+    let issuer = &mut chain.uplink.device;
+    issuer.node.import(issuer.now, driftcast_core::parcel::Parcel { statements, payloads: Vec::new() });
+    assert!(chain.run(20, false).iter().any(|frame| is_fountains(frame)));
+}
+
+#[test]
+fn wires_that_lead_to_no_beam_of_many_classes_carry_no_edition() {
+    for (classes, has_beam) in [(64, false), (8, true)] {
+        let mut chain = Chain::new(classes, has_beam);
+        chain.run(60, false);
+        assert_eq!((chain.uplink.lacked_by(&chain.relay), chain.wired_frames), (0, 0));
+    }
+}
+
+#[test]
+fn a_flood_of_subscriptions_draws_one_table_every_two_seconds_and_leaves_the_issuers_own_beam_alone() {
+    let mut uplink = Uplink::new(40, 1500);
+    let largest_frame = |uplink: &mut Uplink| uplink.fountain(60).iter().map(Vec::len).max();
+    let before = largest_frame(&mut uplink);
+    let issuer = &mut uplink.device;
+    let (wire, mut request, mut answer, mut answers) = (issuer.node.add_link(issuer.now, WIRE), vec![], vec![], 0);
+    Subscription { held: Version::NONE, symbol_size: 0 }.write(&mut request);
+    for _ in 0..9 * SECOND / TICK_US {
+        issuer.node.receive(issuer.now, wire, &request);
+        answers +=
+            usize::from(issuer.node.poll_frame(issuer.now, wire, &mut answer).is_some() && is_fountains(&answer));
+        issuer.pass(TICK_US);
+    }
+    assert_eq!((answers, largest_frame(&mut uplink)), (5 * 9, before));
+}
