@@ -77,3 +77,51 @@ fn a_new_root_comes_in_every_stay_of_a_quarter_of_a_minute_beside_a_fountain() {
         wait(&mut uplink, 60);
     }
 }
+
+/// The classes that a new listener of plain lanes lacks after so long.
+fn lacked_of_plain(classes: usize, bundle_bytes: usize, seconds: u64, loss: f64) -> usize {
+    let mut uplink = Uplink::new(classes, bundle_bytes);
+    let mut truck = uplink.listener();
+    play_plain(&mut truck, &uplink.send(seconds), loss);
+    uplink.lacked_by(&truck)
+}
+
+#[test]
+fn plain_lanes_bring_sixty_four_small_classes_in_ten_minutes_at_low_loss() {
+    assert_eq!(lacked_of_plain(64, 700, 600, 0.05), 0);
+}
+
+#[test]
+#[should_panic = "an open bug"]
+fn plain_lanes_bring_eighty_kilobytes_in_ten_minutes_at_low_loss() {
+    assert!(lacked_of_plain(32, 2500, 600, 0.05) == 0, "an open bug");
+}
+
+#[test]
+fn plain_lanes_bring_every_release_in_the_end_beside_a_full_fountain() {
+    assert_eq!(lacked_of_plain(64, 1500, 3 * 3600, 0.2), 0);
+}
+
+/// How many new trucks lack a class after ten stays of a minute at 20% loss.
+fn late_trucks(trucks: u64, classes: usize, bundle_bytes: usize) -> usize {
+    let mut uplink = Uplink::new(classes, bundle_bytes);
+    let minutes = Vec::from_iter((0..50).map(|_| uplink.send(60)));
+    let is_late = |seed: &u64| {
+        let (mut truck, mut rng) = (uplink.listener(), fastrand::Rng::with_seed(*seed));
+        truck.pass(*seed);
+        minutes.chunks(5).for_each(|some| play(&mut truck, &some[rng.usize(..5)], 0.2));
+        uplink.lacked_by(&truck) > 0
+    };
+    (0..trucks).filter(is_late).count()
+}
+
+#[test]
+fn a_large_fountain_goes_out_once_lanes_alone_would_miss_the_ten_minutes() {
+    assert_eq!([late_trucks(20, 24, 3500), late_trucks(20, 32, 2300)], [0, 0]);
+}
+
+#[test]
+#[should_panic = "an open bug"]
+fn a_beam_just_under_the_load_for_a_large_fountain_brings_each_truck_all_its_classes() {
+    assert!(late_trucks(60, 40, 1400) == 0, "an open bug");
+}

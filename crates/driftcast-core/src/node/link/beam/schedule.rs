@@ -9,8 +9,9 @@ use crate::node::link::{LinkConfig, Traffic, View};
 
 const HEARTBEATS_SHARE: f64 = 0.005;
 /// A need whose floor is this much of its item's share has no airtime to spare. The item is then cut for it, up to a size
-/// beyond which longer cycles save little.
-const TIGHT_FLOORS: std::ops::Range<f64> = 0.6..2.0;
+/// beyond which longer cycles save little. That is in vain if even its lean floor is so many times the share.
+const TIGHT_PART: f64 = 0.6;
+const HOPELESS_SHARES: f64 = 1.8;
 const TIGHT_BYTES: u64 = 1200;
 /// The least share of a fast lane. With many of them, a short pass would bring only the start of each one's cycle.
 const FAST_SHARE: f64 = 0.1;
@@ -44,7 +45,7 @@ pub fn schedule(view: View<'_>, config: &LinkConfig, terms: Terms<'_>) -> Vec<It
     }
     for need in others {
         let item = &mut items[need.item];
-        if TIGHT_FLOORS.contains(&(need.floor() / item.share)) {
+        if need.floor() >= TIGHT_PART * item.share && need.lean_floor() < HOPELESS_SHARES * item.share {
             item.is_tight = true;
             item.need_bytes = item.need_bytes.max(need.group.bytes.min(TIGHT_BYTES));
         }

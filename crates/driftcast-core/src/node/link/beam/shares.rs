@@ -20,8 +20,10 @@ const LEAST_FRAME_S: f64 = 0.5;
 /// Symbols are of no use without a statement and an anchor, and a listener may come for only a minute at a time. So a
 /// floor pays for those two at least this often, however few symbols are needed.
 pub const OPENING_GAP_S: f64 = 50.0;
-/// A *lean* floor pays for no extra statements and anchors, and for this part of the rest.
-const LEAN_PART: f64 = 0.85;
+/// A *bearable* floor has this part of a floor, and the second part of what that has for symbols.
+const BEARABLE_PARTS: [f64; 2] = [0.65, 0.9];
+/// A *lean* floor is this many times the bare airtime, unless a bearable one is less.
+const LEAN_MARGIN: f64 = 3.3;
 /// Floors are scaled down to this, so that a revocation is never left with its floor alone.
 pub const MOST_FLOORS: f64 = 0.95;
 /// Floors beyond what is promised leave the newest revocation what brings it in this much bare airtime, within these limits.
@@ -90,13 +92,22 @@ pub struct Group {
 impl Need {
     pub fn floor(&self) -> f64 {
         let more_openings_s = self.opening_s * PROMISE_S / OPENING_GAP_S - OPENINGS_MARGIN * self.airtime_s;
-        self.lean_floor() / LEAN_PART + more_openings_s.max(0.0) / PROMISE_S
+        self.symbols_floor() + more_openings_s.max(0.0) / PROMISE_S
     }
 
-    /// What nearly all listeners can do with, unless they hear short stretches at the highest loss.
-    pub fn lean_floor(&self) -> f64 {
+    fn symbols_floor(&self) -> f64 {
         let deviation_s = (self.airtime_s * self.frame_s.max(LEAST_FRAME_S)).sqrt();
-        LEAN_PART * (MARGIN * self.airtime_s + DEVIATIONS * deviation_s) / PROMISE_S
+        (MARGIN * self.airtime_s + DEVIATIONS * deviation_s) / PROMISE_S
+    }
+
+    /// What serves 99% of the listeners who hear a minute at a time at 20% loss.
+    pub fn bearable_floor(&self) -> f64 {
+        (BEARABLE_PARTS[0] * self.floor()).max(BEARABLE_PARTS[1] * self.symbols_floor())
+    }
+
+    /// What serves most of those, and all who stay tuned in at 5% loss.
+    pub fn lean_floor(&self) -> f64 {
+        (LEAN_MARGIN * self.airtime_s / PROMISE_S).min(self.bearable_floor())
     }
 
     /// Listeners who need `t` seconds of an item that has a share `s` wait `t / s`. The sum of all waits is least when each

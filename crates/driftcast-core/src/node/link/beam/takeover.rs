@@ -25,10 +25,9 @@ const MOST_AIRTIME_S: f64 = 0.96 * shares::ROOM_S;
 /// This part of a small change's floor is enough for a listener who stays tuned in.
 const STEADY_PART: f64 = 0.35;
 /// A fountain that needs over this share takes the ten minutes from earlier programs. It is not sent while every lane has
-/// this part of its floor, with which only a few listeners miss them, and only at the highest loss.
+/// a [bearable](Need::bearable_floor) floor.
 const DEAR_SHARE: f64 = 0.5;
-const BEARABLE_PART: f64 = 0.65;
-/// Lanes with lean floors bring a listener most of its classes, so beside them the fountain needs only this part of its floor.
+/// Lanes with [lean](Need::lean_floor) floors bring most of the classes, so beside them the fountain needs only this part of its floor.
 const MOP_UP_PART: f64 = 0.5;
 /// The fountain has the revocations too, so it and the lanes may take more than other floors do.
 const MOST_TOGETHER: f64 = 0.99;
@@ -49,8 +48,8 @@ pub fn floors(
     let plain = shares::floors(needs, items.len());
     let Some(takeover) = is_allowed.then(|| Takeover::of(view, config, items, needs)).flatten() else { return plain };
     let is_dear = takeover.need(Lack::News, takeover.airtime_s(LATEST)).floor() > DEAR_SHARE;
-    let least_part = if is_dear { BEARABLE_PART } else { 0.99 };
-    let is_kept = takeover.served.iter().all(|it| plain[it.need.item] >= least_part * it.need.floor());
+    let least = |need: &Need| if is_dear { need.bearable_floor() } else { 0.99 * need.floor() };
+    let is_kept = takeover.served.iter().all(|it| plain[it.need.item] >= least(&it.need));
     if is_kept && !takeover.is_rush() {
         return plain;
     }
@@ -131,11 +130,15 @@ impl<'a> Takeover<'a> {
             let bytes = entry.map(Entry::ending_bytes).or(is_in_next_edition.then_some(shape.most_ending_bytes()))?;
             (need.group.bytes <= bytes).then_some(Served { need, age_s })
         };
+        let news_fit =
+            shares::all_fit(needs.iter().filter(|it| it.lacks(Lack::News) && it.can_have_floor()), items.len());
         let (mut served, mut unserved) = (Vec::new(), Vec::new());
         for need in needs {
             match serve(*need).filter(|_| !need.lacks(Lack::Revocation)) {
                 Some(it) => served.push(it),
-                None => unserved.push(Need { is_promised: outranks_fountain(need, &items[need.item]), ..*need }),
+                None => {
+                    unserved.push(Need { is_promised: outranks_fountain(need, &items[need.item], news_fit), ..*need })
+                }
             }
         }
         suits.then_some(Self { on_air, config, urgency, releases, served, unserved, place: items.len() })
@@ -243,9 +246,10 @@ impl<'a> Takeover<'a> {
 }
 
 /// The fountain is of no use without the roots, so it must not take their room. Nor may it take that of the steps to the
-/// newest revocation.
-fn outranks_fountain(need: &Need, Item { statement, payload, .. }: &Item) -> bool {
-    let is_whole = need.lacks(Lack::Backlog) && payload.is_some_and(|spec| spec.len == need.group.bytes);
+/// newest revocation. Few listeners lack the checkpoint before those steps, so that goes first only if all the news fits.
+fn outranks_fountain(need: &Need, Item { statement, payload, .. }: &Item, news_fit: bool) -> bool {
+    let is_rare = need.lacks(Lack::Backlog) || (need.lacks(Lack::News) && !need.group.is_typical && !news_fit);
+    let is_whole = is_rare && payload.is_some_and(|spec| spec.len == need.group.bytes);
     statement.head().kind == Kind::Root || (need.group.is_pressing && !is_whole)
 }
 
