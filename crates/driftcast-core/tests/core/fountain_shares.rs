@@ -125,3 +125,15 @@ fn a_large_fountain_goes_out_once_lanes_alone_would_miss_the_ten_minutes() {
 fn a_beam_just_under_the_load_for_a_large_fountain_brings_each_truck_all_its_classes() {
     assert!(late_trucks(60, 40, 1400) == 0, "an open bug");
 }
+
+#[test]
+fn a_heartbeat_of_sixty_four_classes_and_all_of_those_arrive_in_ten_minutes_at_a_fifth_loss() {
+    let mut uplink = Uplink::new(64, 1500);
+    let minutes = Vec::from_iter((0..31).map(|_| wait(&mut uplink, 60)));
+    for (stay, seed) in minutes[1..].windows(10).zip(0..) {
+        let mut truck = uplink.listener();
+        truck.pass(seed);
+        play(&mut truck, &stay.concat(), 0.2);
+        assert!(truck.node.heartbeat().is_some() && uplink.lacked_by(&truck) == 0, "truck {seed}");
+    }
+}

@@ -8,6 +8,7 @@ mod claims;
 mod cycle;
 mod demand;
 mod fountain;
+mod heartbeats;
 mod item;
 mod lane;
 mod plain;

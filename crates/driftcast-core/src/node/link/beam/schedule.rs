@@ -1,13 +1,13 @@
 //! Turns the [demand](super::demand) and its [shares](super::shares) into the list of a beam's lanes.
 
 use super::demand::{self, Demand, Terms};
+use super::heartbeats;
 use super::item::Item;
 use super::shards::Offer;
 use super::shares::{self, Lack, Need};
 use super::takeover;
-use crate::node::link::{LinkConfig, Traffic, View};
+use crate::node::link::{LinkConfig, View};
 
-const HEARTBEATS_SHARE: f64 = 0.005;
 /// A need whose floor is this much of its item's share has no airtime to spare. The item is then cut for it, up to a size
 /// beyond which longer cycles save little. That is in vain if even its lean floor is so many times the share.
 const TIGHT_PART: f64 = 0.6;
@@ -27,6 +27,8 @@ const ENCORE_SHARDS: [u64; 2] = [6, 14];
 
 /// What to send, and its shares.
 pub fn schedule(view: View<'_>, config: &LinkConfig, terms: Terms<'_>) -> Vec<Item> {
+    let heartbeats = heartbeats::item(view, config);
+    let config = &heartbeats.as_ref().map_or(*config, |item| heartbeats::rest_of_beam(item, config));
     let Demand { mut items, needs, most_urgent } = demand::demand(view, config, terms);
     let floors = takeover::floors(view, config, terms, &mut items, &needs);
     items.iter_mut().zip(shares::shares(&needs, &floors, most_urgent)).for_each(|(item, share)| item.share = share);
@@ -50,8 +52,7 @@ pub fn schedule(view: View<'_>, config: &LinkConfig, terms: Terms<'_>) -> Vec<It
             item.need_bytes = item.need_bytes.max(need.group.bytes.min(TIGHT_BYTES));
         }
     }
-    let heartbeats = Item::chain(view.catalog.heartbeats().cloned().collect(), Traffic::Ordinary);
-    items.extend(heartbeats.map(|item| Item { share: HEARTBEATS_SHARE, ..item }));
+    items.extend(heartbeats);
     items
 }
 
