@@ -7,10 +7,14 @@
 Needs numpy and cryptography. The example needs bsdiff and zstd.
 """
 
+import base64
+import bz2
 import datetime
+import gzip
 import io
 import itertools
 import json
+import lzma
 import random
 import sqlite3
 import sys
@@ -134,6 +138,11 @@ def main() -> None:
         "hex-8m-20000": id_lists(numbers, 8 * MB, 20_000),
         "binary-8m-20": binary_lists(id_lists(numbers, 16_500 * KB, 20)),
         "crl-1750k-20": crls(rng, 50_000, 20),
+        "crl-base64": map(base64.encodebytes, crls(random.Random(1), 50_000, 20)),
+        "kev-plain": kev,
+        "kev-gzip": (gzip.compress(text, 6, mtime=0) for text in kev),
+        "kev-xz": map(lzma.compress, kev),
+        "kev-bzip2": map(bz2.compress, kev),
         "log-2m-50": logs(rng, 30_000, 50),
         "log-8m-new": (next(logs(rng, 125_000, 0)) for _ in itertools.count()),
         "text-1200k-30": edited(rng, kev[0], 30),
