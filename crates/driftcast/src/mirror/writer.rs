@@ -178,7 +178,7 @@ impl Writer {
                     .insert(file.path(), Content::Block(Block { file, merkle_cap, storage: self.handle.storage() }));
             }
         }
-        for (path, right) in self.scrub.damaged(&mut *self.site, &contents) {
+        for (path, right) in self.scrub.damaged(&mut *self.site, &contents, releases) {
             warn!("the mirror's file {path} is damaged, and is written again");
             self.site.put(&path, right)?;
         }

@@ -1,10 +1,11 @@
 //! Those who write a mirror.
 
+use std::collections::BTreeSet;
 use std::fs;
 
 use super::rig::{Rig, Truck, head, list, wait_for_release};
 use super::web::Web;
-use crate::support::{Fleet, fails, noise, succeeds, wait_until};
+use crate::support::{Fleet, Process, fails, noise, succeeds, wait_until};
 
 const NO_LINKS: &[&str] = &[];
 
@@ -139,6 +140,25 @@ fn damaged_payloads_and_statements_are_written_again() {
 }
 
 #[test]
+fn the_newest_revocations_damaged_files_do_not_wait_for_the_rest_of_a_large_mirror() {
+    let Rig { issuer, dir, fleet, .. } = Rig::new();
+    let revoke = |class: u64| fleet.publish_with(&format!("list-{class}"), &noise(2_000, class), &["--urgent"]);
+    let paths = || {
+        let entries = ["payloads", "statements"].into_iter().flat_map(|name| fs::read_dir(dir.join(name)).unwrap());
+        entries.map(|it| it.unwrap().path()).collect::<BTreeSet<_>>()
+    };
+    (0..24).for_each(|class| wait_for_release(&dir, revoke(class)));
+    let older = paths();
+    (24..28).for_each(|class| wait_for_release(&dir, revoke(class)));
+    issuer.stop();
+    let files: Vec<_> = (&paths() - &older).into_iter().map(|path| (fs::read(&path).unwrap(), path)).collect();
+    assert_eq!(files.len(), 8, "each revocation has a statement and a payload");
+    files.iter().for_each(|(bytes, path)| fs::write(path, vec![0; bytes.len()]).unwrap());
+    let _issuer = Process::spawn(fleet.issuer("run").arg("--mirror").arg(&dir), fleet.path("second.log"));
+    wait_until("each file is right", || files.iter().all(|(bytes, path)| fs::read(path).unwrap() == *bytes));
+}
+
+#[test]
 #[ignore = "needs root"]
 fn a_release_that_does_not_fit_the_disk_leaves_room_for_a_revocation() {
     let fleet = Fleet::new();
@@ -149,7 +169,7 @@ fn a_release_that_does_not_fit_the_disk_leaves_room_for_a_revocation() {
     run.args(["--mount", "sh", "-c", script])
         .arg(fleet.issuer("run").get_program())
         .args([&dir, &fleet.path("issuer")]);
-    let issuer = crate::support::Process::spawn(&mut run, fleet.path("log"));
+    let issuer = Process::spawn(&mut run, fleet.path("log"));
     wait_until("the disk is full", || issuer.log().contains("No space left"));
     let seen = std::path::PathBuf::from(format!("/proc/{}/root{}", issuer.id(), dir.display()));
     wait_for_release(&seen, fleet.publish_with("revocations", &noise(400_000, 2), &["--urgent"]));
