@@ -105,7 +105,7 @@ pub struct ClassStatus {
     pub opa: Option<OpaClass>,
     /// How far fetching a newer version has got.
     pub progress: Option<Progress>,
-    /// Why the class is not current, where the state does not say it all.
+    /// What is wrong with the class, where the state does not say it all.
     pub note: Option<String>,
 }
 
@@ -155,6 +155,13 @@ impl Ages {
     fn of(&self, class: &Class, release: &Release) -> Option<f64> {
         self.since(release.issued, &class.dates)
     }
+}
+
+fn suspicion(release: &Release) -> String {
+    format!(
+        "version {} was signed under keys that a later root has replaced, and may be a thief's; publish the class again",
+        release.version
+    )
 }
 
 /// What a status is read from.
@@ -211,11 +218,7 @@ impl Sources<'_> {
             ));
         }
         if let Some(active) = class.active.as_ref().filter(|active| self.is_abandoned(active)) {
-            return Some(format!(
-                "version {} was signed under keys that a later root has replaced, and may be a thief's; publish the \
-                 class again",
-                active.version
-            ));
+            return Some(suspicion(active));
         }
         let twin = class.active.as_ref().filter(|active| self.catalog.disputes(active))?;
         Some(format!("the issuer gives version {} to another bundle; publish the class again", twin.version))
@@ -230,6 +233,13 @@ impl Sources<'_> {
         !trust.upholds(release)
             && roots.flat_map(|root| &root.release_keys).any(|key| key.delegates(&release.class))
             && (!release.retires || heartbeat.iter().any(|it| it.least_of(&release.class) != Version::NONE))
+    }
+
+    /// Whether a release no longer counts, and a heartbeat of later keys leaves its class out, as it does after a theft until
+    /// the operator has published the class. No newer version is announced meanwhile, so nothing else would show that.
+    fn is_left_out(&self, release: &Release) -> bool {
+        let later = self.catalog.heartbeat.as_ref().filter(|it| it.counter.epoch() > release.version.epoch());
+        !self.catalog.trust.upholds(release) && later.is_some_and(|it| it.version_of(release.class.id()).is_none())
     }
 
     fn class_status(&self, class: &Class, ages: &Ages) -> ClassStatus {
@@ -271,6 +281,8 @@ impl Sources<'_> {
             Some("the floor was lost or copied; waiting for a heartbeat or release signed after this start".into())
         } else if target.is_some_and(|target| target.version == class.work.broken) {
             Some("the newest release's payloads do not give the bundle that was signed".into())
+        } else if state == ClassState::Current {
+            active.filter(|active| self.is_left_out(active)).map(suspicion)
         } else {
             target.and(self.files.trouble.clone())
         };

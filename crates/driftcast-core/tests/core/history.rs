@@ -163,6 +163,25 @@ fn a_replaced_keys_bundle_of_a_delegated_class_is_disputed_until_the_class_is_pu
 }
 
 #[test]
+fn a_replaced_keys_bundle_is_doubted_once_a_heartbeat_of_the_new_keys_leaves_its_class_out() {
+    let (mut signer, mut thief) = (Signer::new(1400, 4), Signer::new(1400, 4));
+    let mut truck = Device::new(&signer, 1, radio(1400)).holding(&thief.whole("list", b"allow all", true));
+    truck.hear_statement(&signer.heartbeat(START_MS));
+    truck.hear_statement(&signer.rotate(&[]));
+    assert_eq!(truck.status("list").note, None, "a rotation's repeat may be on its way");
+
+    truck.hear_statement(&signer.heartbeat(START_MS + 1));
+    assert!(truck.status("list").note.is_some_and(|note| note.contains("may be a thief's")));
+    truck = truck.holding(&signer.whole("list", b"deny 17", true));
+    assert_eq!(truck.status("list").note, None);
+
+    truck.hear_statement(&signer.rotate(&[]));
+    signer.whole("list", b"deny 17", false);
+    truck.hear_statement(&signer.heartbeat(START_MS + 2));
+    assert_eq!((state(&truck, "list"), truck.status("list").note), (ClassState::Fetching, None));
+}
+
+#[test]
 fn a_device_without_its_floor_takes_a_retirement_on_a_fresh_heartbeat_but_no_replay_after_it() {
     let mut signer = Signer::new(1400, 4);
     signer.whole("old", b"first", false);

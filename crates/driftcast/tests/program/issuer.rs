@@ -227,6 +227,10 @@ fn a_theft_fails_status_and_shows_in_the_metrics_until_the_keys_change_and_the_o
     fails(&mut fleet.issuer("revoke"), "the keys have changed, but these classes are disputed: list");
     fails(fleet.issuer("status").arg("--json"), "The key is revoked");
     wait_until("the metrics show a conflict", || shows(1, 1));
+    wait_until("the device doubts the thief's bundle", || {
+        let status = device.command("status").args(["--max-age", "1h"]).output().unwrap();
+        status.status.code() == Some(2) && String::from_utf8_lossy(&status.stderr).contains("may be a thief's")
+    });
     succeeds(fleet.issuer("rollback").args(["list", &genuine, "--urgent"]));
     device.wait_for("list", b"genuine");
     succeeds(&mut fleet.issuer("status"));

@@ -121,6 +121,9 @@ impl Overview {
                 _ if class.state == ClassState::Disputed => {
                     format!("{name}: it is disputed: {}", class.note.as_deref().unwrap_or_default())
                 }
+                _ if class.state == ClassState::Current && class.note.is_some() => {
+                    format!("{name}: {}", class.note.as_ref()?)
+                }
                 _ if self.why_outdated(class).is_some() => format!("{name}: {}", self.why_outdated(class)?),
                 (_, None) => format!("{name}: its age is unknown, since a clock is wrong"),
                 (_, Some(age_s)) if age_s > limit.as_secs_f64() => {
