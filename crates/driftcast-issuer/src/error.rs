@@ -39,7 +39,10 @@ pub enum IssuerError {
     UnknownFormat { path: PathBuf, format: u32 },
     #[error("the roots in {} are not this issuer's; it belongs to another fleet", .0.display())]
     OtherFleet(PathBuf),
-    #[error("{} has no intact key that may sign {what} in epoch {epoch}; restore the key or rotate", dir.display())]
+    #[error(
+        "{} has no intact key that may sign {what} in epoch {epoch}; restore the key or rotate. A delegate with a new key \
+         must `driftcast issuer join` in a new directory", dir.display()
+    )]
     NoKey { dir: PathBuf, what: String, epoch: u32 },
     #[error(
         "{class} needs {threshold} approvers. Run this again with --propose FILE, have them run `driftcast approve FILE`, \

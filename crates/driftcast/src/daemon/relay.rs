@@ -250,7 +250,9 @@ fn log(event: &Event) {
         Event::Learned { release } => info!("{}: version {} is announced", release.class, release.version),
         Event::Rotated { epoch } => info!("the fleet's keys are now those of epoch {epoch}"),
         Event::EditionMinted => {}
-        Event::Contradicted => warn!("the issuer has signed two releases or roots that contradict each other"),
+        Event::Contradicted => warn!(
+            "the issuer has signed two releases or roots that contradict each other; `driftcast issuer status` says whether that is settled"
+        ),
         Event::Trouble { message } => warn!("{message}"),
     }
 }

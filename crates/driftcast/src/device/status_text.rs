@@ -65,7 +65,11 @@ impl Overview {
         problems
             .extend(self.report.refused_reload.iter().map(|why| format!("the daemon keeps its old settings: {why}")));
         for (name, class) in &status.classes {
-            problems.extend(class.note.iter().map(|note| format!("{name}: {note}")));
+            let cause = if class.state == ClassState::Rejected { "the check has failed: " } else { "" };
+            problems.extend(class.note.iter().map(|note| format!("{name}: {cause}{note}")));
+            if class.state == ClassState::Empty {
+                problems.push(format!("{name}: no release has been heard of; is `--class` spelt as it was published?"));
+            }
             problems
                 .extend(self.why_outdated(class).filter(|_| class.note.is_none()).map(|why| format!("{name}: {why}")));
         }

@@ -83,7 +83,10 @@ fn add_delegated(issuer: &Issuer, status: &Status, parcel: &mut Parcel) {
         let found = specs.iter().filter_map(|spec| payloads.iter().find(|(hash, _)| spec.matches(hash)));
         let found: Vec<_> = found.map(|(_, payload)| (*payload).clone()).collect();
         if release.is_none() || found.len() < specs.len() {
-            eprintln!("warning: `driftcast issuer run` has not fetched all of {} yet", report.class);
+            eprintln!(
+                "warning: the file lacks the bundle of {}, which another key publishes and no daemon has fetched here",
+                report.class
+            );
         }
         parcel.statements.extend(release.map(|release| release.statement().clone()));
         parcel.payloads.extend(found);

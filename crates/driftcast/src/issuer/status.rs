@@ -137,7 +137,8 @@ fn key_warnings(issuer: &Issuer, root: &RootBody) -> impl Iterator<Item = String
     let (dir, proposal) = (issuer.paths().keys(), issuer.paths().proposal());
     let keyless = (!can_publish(root, &held_keys(issuer))).then(|| {
         format!(
-            "{} has no release key of epoch {}, so nothing can be published; restore it, or run `driftcast issuer rotate`",
+            "{} has no release key of epoch {}, so nothing can be published; restore it, or run `driftcast issuer rotate`. \
+             A delegate with a new key must `driftcast issuer join` in a new directory",
             dir.display(),
             root.epoch
         )
@@ -247,7 +248,7 @@ pub(super) fn contenders(Conflict { winner, losers, .. }: &Conflict) -> String {
             format!("the log lacks {}, so a restore has lost it or a thief has the key", describe_decision(winner))
         }
         Some(winner) => format!("{} wins over {losers}, without having replaced it", describe_decision(winner)),
-        None => format!("a key that was revoked or removed signed {losers}, and no decision is trusted"),
+        None => format!("a key that was revoked or removed signed {losers}, which may be a thief's"),
     }
 }
 
@@ -340,6 +341,10 @@ fn describe_class(report: &ClassReport) -> String {
         (Standing::Behind, _) => {
             format!("this issuer has lost that release, and cannot send it; {repeat} the class again")
         }
+        // Publishing is no remedy while the thief's key still works, so the alarm gives the advice.
+        (Standing::Overtaken, _) if report.suspected_theft.is_some() => {
+            "signed elsewhere, with this issuer's key".into()
+        }
         (Standing::Overtaken, Some(own)) => format!(
             "signed elsewhere, so devices refuse version {own}, the last published here; publish the class again or \
              roll it back"
@@ -368,6 +373,7 @@ pub(super) fn describe_root(root: &RootBody) -> String {
         let classes = if listed.classes.is_empty() { "all classes".into() } else { list(&listed.classes) };
         match listed.panel() {
             Some(panel) => format!("  panel      {}  {classes}: {}", hex::encode(listed.key.0), describe_panel(panel)),
+            None if listed.is_delegated() => format!("  delegate   {}  {classes}", hex::encode(listed.key.0)),
             None => format!("  release    {}  {classes}", hex::encode(listed.key.0)),
         }
     }));
