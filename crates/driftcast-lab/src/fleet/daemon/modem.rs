@@ -1,6 +1,6 @@
 //! One port of a daemon: a connection to its link for outside programs.
 //!
-//! The messages are written out here as `docs/links.md` gives them, so the fleet also checks that page.
+//! The messages are written out here as `docs/transports.md` gives them, so the fleet also checks that page.
 
 use std::io::{self, Read};
 use std::net::Shutdown;
