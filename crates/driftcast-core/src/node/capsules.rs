@@ -21,13 +21,24 @@ fn gapless_bytes(release: &Release) -> usize {
 pub fn adds_steps(catalog: &Catalog, holdings: &Holdings, shape: Shape) -> bool {
     catalog.classes.iter().filter(|(id, _)| shape.may_be_of(**id)).any(|(_, class)| {
         let held = class.known_releases().filter(|it| it.segments.is_empty() || ending(holdings, it).is_some());
-        held.max_by_key(|release| release.tip()).is_some_and(|release| {
-            let statement_bytes = release.statement().pieces().iter().map(|piece| piece.len()).sum::<usize>();
-            shape
-                .bytes_before(release.tip())
-                .is_some_and(|known| shape.symbols(known + statement_bytes + TRAILER_BYTES) > 0)
-        })
+        held.max_by_key(|release| release.tip()).is_some_and(|release| goes_on_from(class, release, shape))
     })
+}
+
+fn goes_on_from(class: &Class, held: &Release, shape: Shape) -> bool {
+    let Some(known) = shape.bytes_before(held.tip()) else { return false };
+    // The held release's tail is among the known bytes, so it must not count again as part of its statement.
+    let own_len =
+        |is_abridged| Some(known + held.packed_bytes(is_abridged)?.saturating_sub(held.tail.len()) + TRAILER_BYTES);
+    // A new step may be shorter than what abridging saves, so only the exact length shows the held statement in full.
+    Some(shape.capsule_bytes()) > own_len(true)
+        && (is_abridged(class, held, held.tip().saturating_sub(known as u64))
+            || Some(shape.capsule_bytes()) != own_len(false))
+}
+
+/// A capsule's statement is abridged unless a version from position `start` on is known to have had another setting.
+fn is_abridged(class: &Class, release: &Release, start: u64) -> bool {
+    !release.segments.is_empty() && release.checkpoint.position <= start && class.history.other_setting_at < Some(start)
 }
 
 /// The size up to `room` that meets all of `needs` in the least airtime, if each symbol costs `overhead` bytes more.
@@ -108,13 +119,8 @@ impl<'a> Makings<'a> {
         self.release.tip() - step_bytes as u64
     }
 
-    /// It is abridged unless a version within `reach` is known to have had another setting.
     fn statement(&self, reach: usize) -> Option<Vec<u8>> {
-        let (release, start) = (self.release, self.start(reach));
-        let is_shared = !release.segments.is_empty()
-            && release.checkpoint.position <= start
-            && self.class.history.other_setting_at < Some(start);
-        release.pack(is_shared)
+        self.release.pack(is_abridged(self.class, self.release, self.start(reach)))
     }
 
     fn capsule(&self, reach: usize, statement: &[u8], symbol_size: usize) -> Option<Capsule> {

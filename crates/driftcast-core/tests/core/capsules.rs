@@ -155,10 +155,12 @@ fn junk_shards_fill_a_bounded_memory() {
 fn a_shared_link_does_no_work_on_shards_that_could_add_no_step() {
     let mut signer = Signer::new(340, STAMP_BITS);
     let versions = versions(&mut signer, 2);
-    for (held, is_worked_on) in [(1, true), (2, false)] {
+    let (start, newest) = (versions[1].release.tip(), &versions[2].release);
+    let (step_bytes, statement) = ((newest.tip() - start) as usize, noise(2, newest.pack(true).unwrap().len()));
+    // The junk has the header of the newest release's capsule, or of one with a few bytes more.
+    for (held, more_bytes, is_worked_on) in [(1, 0, true), (2, 0, false), (2, 10, true)] {
         let mut truck = device(&signer, LinkKind::Shared).holding(&versions[held]);
-        let start = versions[1].release.tip();
-        let junk = Capsule::new(name("revocations").id(), start, &noise(1, 400), &noise(2, 150), 290).unwrap();
+        let junk = Capsule::new(newest.class.id(), start, &noise(1, step_bytes + more_bytes), &statement, 290).unwrap();
         shards(junk).take(4).for_each(|frame| truck.hear(&frame));
         assert_eq!(truck.node.counters().refused.bad_capsules > 0, is_worked_on);
     }

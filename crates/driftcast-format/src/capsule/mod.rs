@@ -67,6 +67,11 @@ impl Shape {
         Some(usize::from((position as u16).wrapping_sub(self.start))).filter(|before| *before < self.len)
     }
 
+    /// The capsule's length.
+    pub fn capsule_bytes(&self) -> usize {
+        self.len
+    }
+
     /// The bytes in one symbol.
     pub fn symbol_size(&self) -> usize {
         self.symbol_size

@@ -21,17 +21,22 @@ fn skip<'a, T: serde::Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<&'a [u8]>
 impl Release {
     /// `None` if unpacking would not give the same statement, as with one of format 1.
     pub fn pack(&self, is_abridged: bool) -> Option<Vec<u8>> {
-        let (head, mut body) = (self.statement().head(), self.statement().body());
-        if is_abridged {
-            let rest = &mut &body[..];
-            let (versions, _, bundle) = (skip::<Versions>(rest)?, skip::<&str>(rest)?, skip::<Bundle>(rest)?);
-            body = [versions, bundle, rest.strip_prefix(&self.setting()[..])?].concat();
-        }
-        let piece_bytes = if head.has_more() { head.bytes.len() } else { 0 };
-        let form = 2 * piece_bytes + usize::from(is_abridged);
-        let packed = [&encoding::encode(&(form, head.nonce(), head.signer)), head.signature(), &body].concat();
+        let packed = packed(self, self.statement(), is_abridged)?;
         (Statement::unpack(&packed, Some(self))? == *self.statement()).then_some(packed)
     }
+}
+
+/// What [`Release::pack`] gives, before it is checked.
+pub(super) fn packed(release: &ReleaseBody, statement: &Statement, is_abridged: bool) -> Option<Vec<u8>> {
+    let (head, mut body) = (statement.head(), statement.body());
+    if is_abridged {
+        let rest = &mut &body[..];
+        let (versions, _, bundle) = (skip::<Versions>(rest)?, skip::<&str>(rest)?, skip::<Bundle>(rest)?);
+        body = [versions, bundle, rest.strip_prefix(&release.setting()[..])?].concat();
+    }
+    let piece_bytes = if head.has_more() { head.bytes.len() } else { 0 };
+    let form = 2 * piece_bytes + usize::from(is_abridged);
+    Some([&encoding::encode(&(form, head.nonce(), head.signer)), head.signature(), &body].concat())
 }
 
 impl Statement {

@@ -4,6 +4,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use super::fields::Fields;
+use super::packed::packed;
 use super::{
     Delivery, Head, Kind, Lineage, OpaClass, Place, Rank, SecretKey, Statement, StatementError, Trust, Unstamped,
     require,
@@ -163,7 +164,10 @@ impl Unstamped {
 
 /// A release that a key which may sign its class has signed.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Release(Arc<(ReleaseBody, Statement)>);
+pub struct Release(Arc<(ReleaseBody, Statement, PackedBytes)>);
+
+/// The packed statement's length, in full and abridged. It is kept because each shard of a flood is held against it.
+type PackedBytes = [Option<usize>; 2];
 
 impl Release {
     /// `statement`'s head must have passed [`Trust::check_head`].
@@ -175,7 +179,14 @@ impl Release {
         if !key.is_some_and(|key| key.allows(&body.class)) {
             return Err(StatementError::KeyNotAllowed);
         }
-        Ok(Self(Arc::new((body, statement.clone()))))
+        let packed_bytes = [false, true].map(|is_abridged| Some(packed(&body, statement, is_abridged)?.len()));
+        Ok(Self(Arc::new((body, statement.clone(), packed_bytes))))
+    }
+
+    /// The length of what [`Self::pack`] gives, if it gives anything.
+    #[doc(hidden)]
+    pub fn packed_bytes(&self, is_abridged: bool) -> Option<usize> {
+        self.0.2[usize::from(is_abridged)]
     }
 
     /// As it was signed, to be stored or passed on.

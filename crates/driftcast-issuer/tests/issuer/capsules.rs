@@ -9,7 +9,8 @@ use crate::support::{Rig, noise};
 
 #[test]
 fn one_frame_for_each_release_keeps_a_device_up_to_date_across_restarts() {
-    for len in [700, 4000, 140_000] {
+    for (len, kind) in [700, 4000, 140_000].into_iter().flat_map(|len| [(len, LinkKind::Wire), (len, LinkKind::Shared)])
+    {
         let (rig, mut bundles, mut releases) = (Rig::new(1), vec![noise(0, len)], Vec::<Release>::new());
         rig.publish("list", &bundles[0]);
         let [mut gateway, mut truck] = [(); 2].map(|()| Station::device(&rig.trust()));
@@ -21,11 +22,12 @@ fn one_frame_for_each_release_keeps_a_device_up_to_date_across_restarts() {
             let release = rig.publish_urgent("list", &bundles[number]);
             gateway.import(rig.issuer.export().unwrap());
             let frame = gateway.node.capsule_frame(&release, 1400).unwrap_or_else(|| panic!("{len}: {release:?}"));
-            // Such a frame is a gateway's push. A shared link carries only the capsules that add a step.
-            let link = truck.node.add_link(truck.now, LinkConfig { kind: LinkKind::Wire, ..RADIO.link(0) });
+            // A shared link carries only the capsules that add a step, which neither a checkpoint nor a rollback does.
+            let kind = if release.segments.is_empty() || number % 12 == 0 { LinkKind::Wire } else { kind };
+            let link = truck.node.add_link(truck.now, LinkConfig { kind, ..RADIO.link(0) });
             truck.node.receive(truck.now, link, &frame);
             truck.run_jobs();
-            assert!(truck.active("list").as_ref() == Some(&bundles[number]), "{len}: {:?}", release.delivery);
+            assert!(truck.active("list").as_ref() == Some(&bundles[number]), "{len}, {kind:?}: {:?}", release.delivery);
             truck.node.flush(truck.now);
             truck.run_jobs();
             truck = truck.restart();
