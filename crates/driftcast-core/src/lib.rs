@@ -87,11 +87,3 @@ pub use driftcast_base::{
 use driftcast_base::{cancel, encoding, hash, memo};
 pub use driftcast_format::{capsule, parcel, payload, statement, storage, wire};
 pub use driftcast_patch::{self as patch, log};
-
-/// Whether the trial with this letter is named in `X`.
-pub(crate) fn x(letter: u8) -> bool {
-    static X: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-        std::env::var("X").unwrap_or_default().bytes().fold(0, |all, it| all | 1 << (it & 63))
-    });
-    *X >> (letter & 63) & 1 == 1
-}

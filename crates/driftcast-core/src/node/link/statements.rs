@@ -53,13 +53,6 @@ impl Owed {
     /// holders answer at theirs, so it grows with the group, unless this device is the source.
     fn limits(&self, timers: &Timers) -> Limits {
         let own = timers.limits(self.is_pressing);
-        if crate::x(b's') && timers.is_on_battery && timers.others() > 1 {
-            return Limits {
-                floor_us: own.floor_us.max(30_000_000),
-                max_floor_us: timers.routine.max_floor_us.max(30_000_000),
-                ..own
-            };
-        }
         let group_us = if timers.is_source { 0 } else { u64::from(timers.others()) * timers.timing.beacon_us / 2 };
         Limits { max_floor_us: own.max_floor_us.max(group_us.min(timers.routine.max_floor_us)), ..own }
     }
@@ -73,7 +66,7 @@ impl Owed {
         let patience = if self.statement.head().kind == Kind::Heartbeat { LEISURE } else { 1 };
         self.is_asked = true;
         // Losses come in runs, so an urgent answer is repeated where that takes next to no time.
-        if self.is_pressing && timers.is_quiet && !(crate::x(b's') && timers.is_on_battery && timers.others() > 1) {
+        if self.is_pressing && timers.is_quiet {
             let len = self.statement.pieces().iter().map(|piece| piece.len()).sum();
             let repeats = timers.timing.slot_us / 2 / timers.timing.config.airtime_us(len);
             self.pushes = self.pushes.max(repeats.min(REPEATS.into()) as u8);
@@ -203,21 +196,6 @@ impl Statements {
         self.owed.iter_mut().filter(|owed| owed.is_asked).for_each(|owed| owed.pushes = 0);
     }
 
-    pub fn end_repeats_for(&mut self, now: Uptime, heard: &Advert) {
-        for owed in self.owed.iter_mut().filter(|owed| owed.pushes > 0) {
-            let head = owed.statement.head();
-            if lead_of(&head).is_some_and(|(class, _)| super::advert::shows(heard, class, head.version))
-                && !is_pressing_for(heard, &head)
-            {
-                owed.pushes = 0;
-                if !owed.is_asked {
-                    owed.timer.reset(now);
-                }
-            }
-        }
-        self.refresh();
-    }
-
     /// Sends what has just been sent again only if it is asked for.
     pub fn cancel_repeats(&mut self, now: Uptime) {
         for owed in self.owed.iter_mut().filter(|owed| owed.aired_at == Some(now)) {
@@ -280,11 +258,7 @@ impl Statements {
             (is_head || owed.overheard > 0) && owed.statement.pieces().get(place).is_some_and(|own| own == piece)
         };
         // Where the link is quiet, an urgent answer is given anyway, since the asker may be out of the neighbour's reach.
-        let is_suppressible = |owed: &&mut Owed| {
-            !(owed.is_pressing && timers.is_quiet)
-                || (crate::x(b's') && timers.is_on_battery && timers.others() > 1)
-                || (crate::x(b'r') && timers.others() > 4 && timers.timing.config.airtime_us(200) > 20_000)
-        };
+        let is_suppressible = |owed: &&mut Owed| !(owed.is_pressing && timers.is_quiet);
         let Some(owed) = self.owed.iter_mut().find(is_next).filter(is_suppressible) else { return };
         owed.overheard = if is_head { 1 } else { owed.overheard + 1 };
         let left = owed.statement.pieces().len() - owed.overheard;

@@ -117,11 +117,7 @@ impl Timers {
 
     /// How many neighbours may be able to give the answers that this device can.
     fn answerers(&self) -> u32 {
-        if self.is_source {
-            self.equals.others().max(self.others().min(if crate::x(b'c') { 128 } else { 9999 }).isqrt().isqrt())
-        } else {
-            self.others()
-        }
+        if self.is_source { self.equals.others().max(self.others().isqrt().isqrt()) } else { self.others() }
     }
 
     /// Neighbours that cannot hear each other cannot count each other either, so rounds after the first add a binary

@@ -23,7 +23,6 @@ pub struct Adverts {
     /// Prompted by a neighbour that knows something else. Its deadline is the regular advert.
     timer: Trickle,
     repeats: u8,
-    lull_ends_at: Uptime,
     /// Whether the next advert is due although nobody has prompted it.
     is_shown: bool,
     inconsistent_at: Uptime,
@@ -52,7 +51,6 @@ impl Adverts {
             beacon_gap_us: 0,
             timer: Trickle::new(now, rng),
             repeats: 0,
-            lull_ends_at: Uptime(u64::MAX),
             is_shown: false,
             inconsistent_at: now,
             pages: PageTurns::new(rng.clone().u32(..)),
@@ -80,15 +78,7 @@ impl Adverts {
     #[inline]
     pub fn hear_frame(&mut self, now: Uptime, timers: &Timers) -> bool {
         self.alone_at = now + timers.timing.patience_us();
-        self.begin_lull(now, timers);
         self.beacon_at.take().inspect(|_| self.timer.reset(now)).is_some()
-    }
-
-    fn begin_lull(&mut self, now: Uptime, timers: &Timers) {
-        if crate::x(b'w') && !timers.is_on_battery {
-            let gap_us = timers.timing.beacon_us.max(1_000_000);
-            self.lull_ends_at = now + gap_us / 2 + gap_us * u64::from(self.nonce[0]) / 512;
-        }
     }
 
     pub fn hear(&mut self, now: Uptime, view: View<'_>, heard: &Advert, timers: &mut Timers) {
@@ -171,9 +161,7 @@ impl Adverts {
     #[inline]
     pub fn due_at(&self, timers: &Timers) -> Uptime {
         let in_company = || self.timer.due_at().into_iter().fold(self.timer.deadline(limits(timers)), Uptime::min);
-        self.beacon_at.unwrap_or_else(|| {
-            if self.is_shown { Uptime(0) } else { in_company().min(self.alone_at).min(self.lull_ends_at) }
-        })
+        self.beacon_at.unwrap_or_else(|| if self.is_shown { Uptime(0) } else { in_company().min(self.alone_at) })
     }
 
     /// Writes the advert that begins a report. Unless `is_due`, it only introduces the requests that follow.
@@ -187,13 +175,6 @@ impl Adverts {
         out: &mut Vec<u8>,
     ) {
         let (timing, draw) = (timers.timing, timers.rng.u64(..));
-        let is_lull = self.lull_ends_at <= now
-            && self.timer.due_at().is_none()
-            && self.beacon_at.is_none()
-            && !self.is_shown
-            && now < self.timer.deadline(limits(timers));
-        let is_due = is_due && !is_lull;
-        self.begin_lull(now, timers);
         if self.nonce_until <= now {
             self.nonce = Advert::nonce_of(timers.rng.u16(..), self.beacon_at.is_none() && self.nonce != [0; 2]);
             self.nonce_until = now + NONCE_US.max(2 * timing.longest_floor_us());

@@ -28,7 +28,6 @@ pub struct Asker {
     /// The newest urgent version that the needs lead to, if the link has a budget.
     urgent: Version,
     fruitless: u8,
-    pub is_brief: bool,
     /// Since when the best payload has been needed in this company.
     needed_since: Option<Uptime>,
     inflow: Option<Inflow>,
@@ -59,7 +58,6 @@ impl Asker {
             spent_retries: Ration::new(QUICK_ANSWERS_ON_AIR, LONGEST_SILENCE_US),
             urgent: Version(u64::MAX),
             fruitless: 0,
-            is_brief: false,
             needed_since: None,
             inflow: None,
             rivalled_until: now,
@@ -90,7 +88,6 @@ impl Asker {
         let needy = needy_on_air(cx.view, &timers.timing);
         let needed: Vec<_> = needy.iter().map(|(wanted, _)| wanted.id).collect();
         self.priority = needy.first().map_or(Priority::Carried, |(wanted, _)| priority(wanted));
-        self.is_brief = needy.first().is_some_and(|(_, partial)| !timers.timing.is_bulk(partial.geometry.len));
         if cx.allowance != Allowance::UNLIMITED {
             let urgent = needy.iter().filter(|(wanted, _)| wanted.urgent);
             self.urgent = urgent.map(|(wanted, _)| cx.view.urgent_version(wanted.id)).max().unwrap_or_default();
@@ -241,10 +238,6 @@ impl Asker {
         if let Some(transfer) = stalled.and_then(|id| self.requests.get_mut(*id)) {
             transfer.jam.waited(now, unheard, timing);
         }
-    }
-
-    pub fn is_hopeful(&self) -> bool {
-        self.is_brief && self.priority > Priority::Carried && self.fruitless < 4 && self.inflow.is_none()
     }
 
     pub fn is_receiving(&self) -> bool {

@@ -182,12 +182,7 @@ impl Shared {
     pub fn hear_symbols(&mut self, cx: &Context<'_>, arrival: Arrival) {
         // Padding a frame must not make its sender seem better.
         let len = self.frame.len.min(2 * arrival.bytes as usize);
-        self.make_room_for_symbols(
-            cx.now,
-            &arrival,
-            len,
-            cx.view.partial(arrival.id).map_or(0, |it| it.needed_bytes()),
-        );
+        self.make_room_for_symbols(cx.now, &arrival, len);
         let timing = &self.timers.timing;
         if let Some(holding) = cx.view.holdings.get(&arrival.id).filter(|holding| timing.is_bulk(holding.spec.len)) {
             self.frontier.hear_symbols(cx.now, &holding.spec, len, timing);
@@ -232,9 +227,6 @@ impl Shared {
             self.answers.ration(cx, &timing, heard, &mut lacked);
         }
         self.outbox.statements.owe_all(now, as_of, (heard, &lacked), &mut self.timers, cx.effects.counters);
-        if crate::x(b'k') && self.timers.others() <= 1 {
-            self.outbox.statements.end_repeats_for(now, heard);
-        }
         // A spent budget pays for no guesses, and for no repeats that nobody has asked for.
         if holds_back {
             self.outbox.statements.forgo_repeats();
@@ -283,9 +275,6 @@ impl Shared {
                 self.governor.chatter.forgive_answers();
             }
         }
-        if crate::x(b'c') && is_source && news.statements.iter().any(|it| it.head().kind == Kind::Release) {
-            self.governor.chatter.forgive_answers();
-        }
         let times = if is_source { REPEATS } else { (2..=LINE_NEIGHBOURS).contains(&self.timers.others()).into() };
         let is_pushed =
             |statement: &Statement| is_pressing(statement) || (is_source && statement.head().kind == Kind::Release);
@@ -307,9 +296,6 @@ impl Shared {
             // What would only be carried is asked for when the link is quiet.
             let is_spare = priority == Some(Priority::Carried) && !is_coming;
             let at = if is_spare { chatter.quiet_at().clamp(at, at + timing.longest_floor_us()) } else { at };
-            if crate::x(b'g') && self.asker.is_hopeful() && chatter.is_calm(self.seen_at) {
-                return at;
-            }
             at.max(chatter.opens_at(Talk::Question, is_coming || priority == Some(Priority::Urgent), false))
         });
         let advert_at = advert_at.map(|at| at.max(chatter.opens_at(Talk::Question, false, false)));

@@ -136,12 +136,8 @@ impl Shared {
                     if bytes > 0 { self.count_service(now, place, len, self.radio.turn_us(len), false) } else { 0 };
                 met_us * if self.radio.is_blind() { BLIND_CAUTION } else { 1 }
             });
-            let Stream { tenure, is_worn_on_air, spec, .. } = &mut self.outbox.streams.all[place];
-            let memory_us = if crate::x(b'f') && !*is_worn_on_air && !timing.is_bulk(spec.len) {
-                2 * timing.answer_us()
-            } else {
-                timing.help_memory_us(*is_worn_on_air)
-            };
+            let Stream { tenure, is_worn_on_air, .. } = &mut self.outbox.streams.all[place];
+            let memory_us = timing.help_memory_us(*is_worn_on_air);
             tenure.iter_mut().for_each(|tenure| tenure.overhear(now, label, met_us, memory_us, &self.timers));
         }
     }
@@ -195,9 +191,7 @@ impl Shared {
         let patiences = now.since(since) / timing.patience_us();
         if !stream.is_worn(timing) {
             let is_overtaken = priority == Priority::Urgent && stream.is_superseded();
-            let is_shorter =
-                crate::x(b'v') && priority == stream.priority && self.asker.is_brief && timing.is_bulk(stream.spec.len);
-            return (priority > stream.priority || is_overtaken || is_shorter) && patiences == 0;
+            return (priority > stream.priority || is_overtaken) && patiences == 0;
         }
         priority >= stream.priority.max(Priority::Taken) && (patiences / WORN_PATIENCES).is_multiple_of(WAITING_SPELLS)
     }
@@ -212,15 +206,11 @@ impl Shared {
 
     /// Symbols that this device needed have come, in a frame of `len` bytes. Its own streams leave the air to them, unless
     /// they are more pressing. In a line, though, the next device is waiting for the same symbols.
-    pub(super) fn make_room_for_symbols(&mut self, now: Uptime, arrival: &Arrival, len: usize, arrival_len: u64) {
+    pub(super) fn make_room_for_symbols(&mut self, now: Uptime, arrival: &Arrival, len: usize) {
         let (is_line, timing) = (self.timers.others() <= LINE_NEIGHBOURS, self.timers.timing);
         for stream in &mut self.outbox.streams.all {
             let is_awaited = is_line && !stream.is_worn(&timing) && !stream.tenure.iter().any(Tenure::is_passed_over);
-            let is_brief = crate::x(b'a')
-                && !timing.is_bulk(stream.spec.len)
-                && !stream.is_worn(&timing)
-                && stream.spec.len < arrival_len;
-            let is_equal = arrival.priority == stream.priority && !is_awaited && !is_brief;
+            let is_equal = arrival.priority == stream.priority && !is_awaited;
             if arrival.priority > stream.priority || is_equal {
                 stream.defer(now, timing.config.airtime_us(len), &timing);
                 self.governor.displaced(now, stream.spec.id, self.radio.turn_us(len), &timing);
@@ -233,7 +223,6 @@ impl Shared {
 pub(super) fn gate<'a>(governor: &'a Governor, timers: &Timers, now: Uptime) -> impl Gate + use<'a> {
     let (is_source, round_us) = (timers.is_lone_source(), timers.timing.round_us());
     let answer_at = move |is_urgent| governor.chatter.opens_at(Talk::Answer, is_urgent, is_source);
-    let is_calm = governor.chatter.is_calm(now);
     let repeat_at = timers.backoff.opens_at(Talk::Answer);
     move |load: Load<'_>| match load {
         Load::Statements { pressing } => answer_at(pressing).max(repeat_at),
@@ -243,9 +232,6 @@ pub(super) fn gate<'a>(governor: &'a Governor, timers: &Timers, now: Uptime) -> 
             let is_urgent = stream.priority == Priority::Urgent;
             // A source's pushes use up its share, and nobody else could give a fresh revocation while it waited.
             let is_sole = is_urgent && is_source && !stream.is_worn_on_air;
-            let is_fresh = !stream.is_worn_on_air && stream.priority > Priority::Carried;
-            let is_first = !stream.tenure.iter().any(Tenure::is_unheeded);
-            let is_sole = is_sole || is_fresh && (crate::x(b'c') && is_source || crate::x(b'b') && is_first && is_calm);
             let at = if is_sole { Uptime(0) } else { answer_at(is_urgent || is_overdue) };
             if stream.tenure.iter().any(Tenure::is_unheeded) { at.max(repeat_at) } else { at }
         }

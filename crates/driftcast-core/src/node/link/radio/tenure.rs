@@ -337,7 +337,7 @@ impl Tenure {
         } else if now < self.calls.first_at + timing.round_us() {
             // A new sender has a round in which to be chosen. Its proofs may end at a node that is yet to be heard.
             self.timer.skip(now, limits(timers));
-        } else if met_us.is_some() && !(crate::x(b'n') && memory_us < timing.patience_us()) {
+        } else if met_us.is_some() {
             self.timer.suppress(now, limits(timers));
         }
     }

@@ -148,16 +148,7 @@ impl Chatter {
     /// gives way to collisions only.
     pub fn gap_us(&self, now: Uptime, airtime_us: u64, others: u32, is_source: bool, timing: &Timing) -> u64 {
         let by_load = (MOST_SHARE * (STEEPNESS * (QUIET_SHARE - self.load)).exp()).max(LEAST_SHARE);
-        let share = if is_source {
-            SOURCE_SHARE
-        } else {
-            by_load.min(
-                1.0 / f64::from(others.clamp(
-                    1,
-                    if crate::x(b't') && self.load < QUIET_SHARE && self.is_calm(now) { 4 } else { MOST_PARTS },
-                )),
-            )
-        };
+        let share = if is_source { SOURCE_SHARE } else { by_load.min(1.0 / f64::from(others.clamp(1, MOST_PARTS))) };
         let squeeze = self.squeeze(now, timing).min(SQUEEZE_PER_NEIGHBOUR * f64::from(others + UNHEARD_NEIGHBOURS));
         ((airtime_us as f64 / share.min(MOST_SHARE / squeeze)) as u64).min(LONGEST_GAP_US)
     }
@@ -211,10 +202,6 @@ impl Chatter {
         let [ordinary_at, urgent_at] =
             [1, 2].map(|slacks| self.paid_at[talk as usize].earlier_by(slacks * self.slack_us));
         drawn_at.max(if is_urgent { urgent_at } else { self.level_at[talk as usize].clamp(urgent_at, ordinary_at) })
-    }
-
-    pub fn is_calm(&self, now: Uptime) -> bool {
-        self.collided_until <= now
     }
 
     /// Whether more chatter is heard than frames that collide could leave to be heard.

@@ -172,16 +172,8 @@ impl Governor {
         });
         let (account, config) = (&mut self.accounts[place], &timing.config);
         let worn_bytes = (WORN_REPEATS * held_bytes).max(WORN_FRAMES * config.mtu as u64);
-        (account.airtime_us, account.worn_us) = (
-            config.airtime_us(len as usize),
-            config.airtime_us(worn_bytes as usize).max(LEAST_WORN_US).max(if crate::x(b'D') {
-                timing.patience_us() * 3 / 4
-            } else if crate::x(b'd') {
-                timing.patience_us() / 4
-            } else {
-                0
-            }),
-        );
+        (account.airtime_us, account.worn_us) =
+            (config.airtime_us(len as usize), config.airtime_us(worn_bytes as usize).max(LEAST_WORN_US));
         account.rest(now, timing);
         account.is_worn()
     }
@@ -249,7 +241,6 @@ impl Governor {
             // It goes round as often as askers try again, or if it is large, at least once before they give up.
             let least_us =
                 if service.priority == Priority::Urgent { 2 * timing.beacon_us } else { timing.patience_us() / 2 };
-            let least_us = if crate::x(b'e') { least_us.min(1_000_000) } else { least_us };
             let lap_us = (LAP_AIRTIMES * account.airtime_us).clamp(least_us, timing.patience_us());
             let rest_us = (service.airtime_us as f64 * lap_us as f64 / account.pass_us(timing) as f64) as u64;
             if !service.is_rivals {
