@@ -191,7 +191,10 @@ impl Shared {
         let patiences = now.since(since) / timing.patience_us();
         if !stream.is_worn(timing) {
             let is_overtaken = priority == Priority::Urgent && stream.is_superseded();
-            return (priority > stream.priority || is_overtaken) && patiences == 0;
+            // A patch would otherwise collide with this stream for as long as that lasts.
+            let is_longer =
+                priority == stream.priority && self.asker.waits_for_little() && timing.is_bulk(stream.spec.len);
+            return (priority > stream.priority || is_overtaken || is_longer) && patiences == 0;
         }
         priority >= stream.priority.max(Priority::Taken) && (patiences / WORN_PATIENCES).is_multiple_of(WAITING_SPELLS)
     }
