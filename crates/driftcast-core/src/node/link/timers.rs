@@ -6,7 +6,7 @@ use super::radio::governor::{Backoff, Talk};
 use super::radio::group::{Group, backoff_us};
 use super::radio::labels::Labels;
 use super::trickle::Limits;
-use super::tuning::Timing;
+use super::tuning::{MOST_BELIEVED, Timing};
 use crate::Uptime;
 
 /// Backoffs double this many times.
@@ -117,7 +117,9 @@ impl Timers {
 
     /// How many neighbours may be able to give the answers that this device can.
     fn answerers(&self) -> u32 {
-        if self.is_source { self.equals.others().max(self.others().isqrt().isqrt()) } else { self.others() }
+        // Made-up neighbours must not make the only source think that it is one of many.
+        let unheard = self.others().min(MOST_BELIEVED).isqrt().isqrt();
+        if self.is_source { self.equals.others().max(unheard) } else { self.others() }
     }
 
     /// Neighbours that cannot hear each other cannot count each other either, so rounds after the first add a binary

@@ -233,8 +233,8 @@ pub(super) fn gate<'a>(governor: &'a Governor, timers: &Timers, now: Uptime) -> 
             // An overdue offer goes with the urgent ones, which would otherwise take every turn.
             let is_overdue = stream.tenure.iter().any(|tenure| tenure.offer() == Offer::Overdue);
             let is_urgent = stream.priority == Priority::Urgent;
-            // A source's pushes use up its share, and nobody else could give a fresh revocation while it waited.
-            let is_sole = is_urgent && is_source && !stream.is_worn_on_air;
+            // A source's pushes use up its share, and nobody else could give a fresh release while it waited.
+            let is_sole = stream.priority > Priority::Carried && is_source && !stream.is_worn_on_air;
             let at = if is_sole { Uptime(0) } else { answer_at(is_urgent || is_overdue) };
             if stream.tenure.iter().any(Tenure::is_unheeded) { at.max(repeat_at) } else { at }
         }

@@ -184,7 +184,7 @@ impl Chatter {
             .map(|turns| now + ((airtime_us as f64 * (turns - 1.0)) as u64).min(LONGEST_GAP_US));
     }
 
-    /// The device brings pressing news, which should not wait for the share that its earlier answers have used.
+    /// The device brings news, which should not wait for the share that its earlier answers have used.
     pub fn forgive_answers(&mut self) {
         self.paid_at[Talk::Answer as usize] = Uptime(0);
     }
