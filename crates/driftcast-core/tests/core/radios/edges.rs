@@ -93,3 +93,22 @@ fn the_source_on_a_slow_radio_drops_a_revocation_for_the_next_and_serves_that_at
     source.hear(&request);
     assert!(frames(&mut source, 100).iter().any(|frame| wire::starts_with_symbols(frame)));
 }
+
+#[test]
+fn a_device_on_the_mains_ends_each_lull_among_many_that_have_fallen_asleep() {
+    let (mut signer, link) = (Signer::new(200, 4), air::link(50_000, 200));
+    let [list, _] = lists(&mut signer);
+    let adverts = Vec::from_iter((2..42).map(|seed| frames(&mut holding(&signer, seed, link, [&list]), 500).remove(0)));
+    for is_on_battery in [false, true] {
+        let mut gate = holding(&signer, 1, link, [&list]);
+        if is_on_battery {
+            gate.node.run_on_battery(gate.now);
+        }
+        let is_silent_after = |advert: &&Vec<u8>| {
+            gate.hear(advert);
+            frames(&mut gate, 2000).is_empty()
+        };
+        let lulls = adverts.iter().filter(is_silent_after).count();
+        assert!(if is_on_battery { lulls > 10 } else { lulls == 0 }, "{lulls} lulls");
+    }
+}

@@ -11,11 +11,19 @@ use crate::Uptime;
 use crate::node::link::budget::upkeep::Detail;
 use crate::wire::Advert;
 
+/// A lull is reckoned from at least this gap, so that on a fast link a few lost adverts do not make one.
+const LEAST_LULL_US: u64 = 1_000_000;
+/// A typical advert without its inventory.
+const DIGEST_BYTES: usize = 18;
+
 pub struct Adverts {
     nonce: [u8; 2],
     nonce_until: Uptime,
     /// From then on the device is alone, and only sends a beacon now and then.
     alone_at: Uptime,
+    /// When it last heard a frame or sent an advert, and how long a silence after that is a *lull*.
+    silent_from: Uptime,
+    lull_us: u64,
     /// When the next beacon is due, while it is alone.
     beacon_at: Option<Uptime>,
     /// The mean gap after the last beacon.
@@ -47,6 +55,8 @@ impl Adverts {
             nonce: [0; 2],
             nonce_until: now,
             alone_at: now,
+            silent_from: now,
+            lull_us: LEAST_LULL_US,
             beacon_at: Some(now),
             beacon_gap_us: 0,
             timer: Trickle::new(now, rng),
@@ -77,7 +87,7 @@ impl Adverts {
     /// Some frame has been heard. Returns whether the device has been alone until now.
     #[inline]
     pub fn hear_frame(&mut self, now: Uptime, timers: &Timers) -> bool {
-        self.alone_at = now + timers.timing.patience_us();
+        (self.silent_from, self.alone_at) = (now, now + timers.timing.patience_us());
         self.beacon_at.take().inspect(|_| self.timer.reset(now)).is_some()
     }
 
@@ -164,6 +174,13 @@ impl Adverts {
         self.beacon_at.unwrap_or_else(|| if self.is_shown { Uptime(0) } else { in_company().min(self.alone_at) })
     }
 
+    /// When the device ends a lull with its digest. One on a battery says nothing until it hears a frame, and a group
+    /// whose members come and go counts too many of them, so its regular adverts leave long gaps.
+    #[inline]
+    pub fn lull_ends_at(&self, timers: &Timers) -> Option<Uptime> {
+        (!timers.is_on_battery).then(|| self.silent_from + self.lull_us)
+    }
+
     /// Writes the advert that begins a report. Unless `is_due`, it only introduces the requests that follow.
     pub fn write(
         &mut self,
@@ -202,6 +219,9 @@ impl Adverts {
             self.repeat(now, timers);
         }
         advert.write(out);
+        // Each device draws its own lull, so that one speaks for all.
+        let half_us = timing.lone_gap_us(DIGEST_BYTES).max(LEAST_LULL_US) / 2;
+        (self.silent_from, self.lull_us) = (now, half_us + draw % half_us);
         if self.beacon_at.is_some() {
             // The inventory saves a round trip when somebody comes, but a slow link cannot spare the airtime.
             if timing.lone_gap_us(out.len()) > timing.beacon_us && detail != Detail::Page {

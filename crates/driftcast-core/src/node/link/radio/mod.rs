@@ -283,7 +283,7 @@ impl Shared {
         }
     }
 
-    /// When the advert is next due, and when the requests are.
+    /// When the advert is next due, and when the requests are, or a digest that ends a lull.
     #[inline]
     fn report_at(&self, allowance: Allowance) -> [Option<Uptime>; 2] {
         let (timing, chatter) = (&self.timers.timing, &self.governor.chatter);
@@ -298,9 +298,12 @@ impl Shared {
             let at = if is_spare { chatter.quiet_at().clamp(at, at + timing.longest_floor_us()) } else { at };
             at.max(chatter.opens_at(Talk::Question, is_coming || priority == Some(Priority::Urgent), false))
         });
-        let advert_at = advert_at.map(|at| at.max(chatter.opens_at(Talk::Question, false, false)));
+        // A budget does not pay for a guess that somebody has come.
+        let lull_at = advert_at.and(self.adverts.lull_ends_at(&self.timers)).filter(|_| !allowance.is_metered());
         let backoff = &self.timers.backoff;
-        [advert_at.map(|at| at.max(backoff.advert_at())), asks_at.map(|at| at.max(backoff.opens_at(Talk::Question)))]
+        let opens_at = chatter.opens_at(Talk::Question, false, false).max(backoff.advert_at());
+        let asks_at = asks_at.map(|at| at.max(backoff.opens_at(Talk::Question)));
+        [advert_at.map(|at| at.max(opens_at)), asks_at.or(lull_at.map(|at| at.max(opens_at)))]
     }
 
     #[inline]
