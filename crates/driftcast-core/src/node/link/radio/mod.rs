@@ -122,7 +122,7 @@ impl Shared {
     }
 
     pub fn silence(&self, now: Uptime, allowance: Allowance) -> Option<Silence> {
-        self.outbox.silence(now, &self.timers.timing, allowance, gate(&self.governor, &self.timers, now))
+        self.outbox.silence(now, &self.timers.timing, allowance, gate(&self.governor, &self.timers, allowance, now))
     }
 
     /// Counts the airtime of a frame that has arrived.
@@ -276,7 +276,7 @@ impl Shared {
         let is_pushed =
             |statement: &Statement| is_pressing(statement) || (is_source && statement.head().kind == Kind::Release);
         for statement in news.statements.iter().filter(|statement| times > 0 && is_pushed(statement)) {
-            if is_source {
+            if is_source && (is_pressing(statement) || !cx.allowance.is_metered()) {
                 self.governor.chatter.forgive_answers();
             }
             self.outbox.statements.push(now, statement, times, &mut self.timers, cx.effects.counters);
@@ -308,7 +308,7 @@ impl Shared {
 
     #[inline]
     pub fn send_at(&self, allowance: Allowance) -> Option<Uptime> {
-        let gate = gate(&self.governor, &self.timers, self.seen_at);
+        let gate = gate(&self.governor, &self.timers, allowance, self.seen_at);
         let outbox_at = self.outbox.send_at(&self.timers.timing, allowance, gate);
         self.report_at(allowance).into_iter().chain([outbox_at]).flatten().min()
     }
@@ -360,7 +360,7 @@ impl Shared {
         }
         self.make_room_for_answer(now);
         let [is_advert, has_requests] = self.report_at(cx.allowance).map(|at| at.is_some_and(|at| at <= now));
-        let (timing, gate) = (self.timers.timing, gate(&self.governor, &self.timers, now));
+        let (timing, gate) = (self.timers.timing, gate(&self.governor, &self.timers, cx.allowance, now));
         let next = self.outbox.poll(cx, &mut self.timers, is_advert || has_requests, gate, out);
         let is_shown = is_advert && self.adverts.is_shown() && !self.timers.is_on_battery;
         let (traffic, charge) = match next {

@@ -9,7 +9,7 @@ use super::super::tuning::{
 };
 use super::governor::{Governor, Service, Talk};
 use super::tenure::{Call, Offer, Tenure};
-use super::{Context, Shared, Traffic};
+use super::{Allowance, Context, Shared, Traffic};
 use crate::Uptime;
 use crate::payload::Branch;
 use crate::wire::{Priority, Request};
@@ -223,9 +223,17 @@ impl Shared {
 }
 
 /// Asks the governor when each load may go.
-pub(super) fn gate<'a>(governor: &'a Governor, timers: &Timers, now: Uptime) -> impl Gate + use<'a> {
+pub(super) fn gate<'a>(
+    governor: &'a Governor,
+    timers: &Timers,
+    allowance: Allowance,
+    now: Uptime,
+) -> impl Gate + use<'a> {
     let (is_source, round_us) = (timers.is_lone_source(), timers.timing.round_us());
     let answer_at = move |is_urgent| governor.chatter.opens_at(Talk::Answer, is_urgent, is_source);
+    // Bulk gains little from an early start, and a budget pays for haste only with what is urgent.
+    let (timing, is_metered) = (timers.timing, allowance.is_metered());
+    let is_patch = move |it: &Stream| it.priority == Priority::Taken && !is_metered && !timing.is_bulk(it.spec.len);
     let repeat_at = timers.backoff.opens_at(Talk::Answer);
     move |load: Load<'_>| match load {
         Load::Statements { pressing } => answer_at(pressing).max(repeat_at),
@@ -234,7 +242,7 @@ pub(super) fn gate<'a>(governor: &'a Governor, timers: &Timers, now: Uptime) -> 
             let is_overdue = stream.tenure.iter().any(|tenure| tenure.offer() == Offer::Overdue);
             let is_urgent = stream.priority == Priority::Urgent;
             // A source's pushes use up its share, and nobody else could give a fresh release while it waited.
-            let is_sole = stream.priority > Priority::Carried && is_source && !stream.is_worn_on_air;
+            let is_sole = (is_urgent || is_patch(stream)) && is_source && !stream.is_worn_on_air;
             let at = if is_sole { Uptime(0) } else { answer_at(is_urgent || is_overdue) };
             if stream.tenure.iter().any(Tenure::is_unheeded) { at.max(repeat_at) } else { at }
         }
