@@ -6,7 +6,7 @@ use super::radio::governor::{Backoff, Talk};
 use super::radio::group::{Group, backoff_us};
 use super::radio::labels::Labels;
 use super::trickle::Limits;
-use super::tuning::{MOST_BELIEVED, Timing};
+use super::tuning::Timing;
 use crate::Uptime;
 
 /// Backoffs double this many times.
@@ -118,7 +118,7 @@ impl Timers {
     /// How many neighbours may be able to give the answers that this device can.
     fn answerers(&self) -> u32 {
         // Made-up neighbours must not make the only source think that it is one of many.
-        let unheard = self.others().min(MOST_BELIEVED).isqrt().isqrt();
+        let unheard = self.others().isqrt().isqrt().min(FEW_SOURCES);
         if self.is_source { self.equals.others().max(unheard) } else { self.others() }
     }
 

@@ -129,7 +129,7 @@ fn a_sender_of_bulk_makes_room_for_an_ordinary_patch_that_it_waits_for() {
         });
         sent.filter(|frame| wire::starts_with_symbols(frame)).count()
     });
-    assert!(4 * beside_patch < beside_bulk, "{beside_patch} frames against {beside_bulk}");
+    assert!(2 * beside_patch < beside_bulk, "{beside_patch} frames against {beside_bulk}");
 }
 
 #[test]

@@ -271,14 +271,14 @@ impl Shared {
         self.adverts.announce(now, news.statements.iter().any(is_pressing), &mut self.timers);
         for statement in news.statements.iter().filter(|statement| is_pressing(statement)) {
             self.outbox.statements.supersede(statement);
+            if is_source {
+                self.governor.chatter.forgive_answers();
+            }
         }
         let times = if is_source { REPEATS } else { (2..=LINE_NEIGHBOURS).contains(&self.timers.others()).into() };
         let is_pushed =
             |statement: &Statement| is_pressing(statement) || (is_source && statement.head().kind == Kind::Release);
         for statement in news.statements.iter().filter(|statement| times > 0 && is_pushed(statement)) {
-            if is_source && (is_pressing(statement) || !cx.allowance.is_metered()) {
-                self.governor.chatter.forgive_answers();
-            }
             self.outbox.statements.push(now, statement, times, &mut self.timers, cx.effects.counters);
         }
     }
