@@ -177,6 +177,11 @@ impl Timing {
         if is_worn { self.patience_us() } else { 2 * self.round_us() }
     }
 
+    /// Whether airtime sets the pace of beacons. A wait for a turn then takes seconds.
+    pub fn is_slow(&self) -> bool {
+        self.beacon_us > BEACON_US
+    }
+
     pub fn round_us(&self) -> u64 {
         u64::from(ROUND_SLOTS) * self.slot_us
     }

@@ -114,25 +114,6 @@ fn a_device_on_the_mains_ends_each_lull_among_many_that_have_fallen_asleep() {
 }
 
 #[test]
-fn a_sender_of_bulk_makes_room_for_an_ordinary_patch_that_it_waits_for() {
-    let mut signer = Signer::new(1400, 4);
-    let maps = signer.whole("maps", &noise(1, 1_000_000), false);
-    let mut request = Vec::new();
-    insistent_request(&maps.release.checkpoint.payload, 500, false).write(&mut request);
-    let [beside_patch, beside_bulk] = [2000, 1_000_000].map(|len| {
-        let mut holder = holding(&signer, 1, radio(1400), [&maps]);
-        (2..5).for_each(|seed| holder.hear(&frames(&mut holding(&signer, seed, radio(1400), [&maps]), 500)[0]));
-        holder.hear_statement(signer.whole(&format!("rules-{len}"), &noise(2, len), false).release.statement());
-        let sent = (0..5).flat_map(|_| {
-            holder.hear(&request);
-            frames(&mut holder, 200)
-        });
-        sent.filter(|frame| wire::starts_with_symbols(frame)).count()
-    });
-    assert!(2 * beside_patch < beside_bulk, "{beside_patch} frames against {beside_bulk}");
-}
-
-#[test]
 fn the_source_offers_an_ordinary_patch_at_once_although_chatter_fills_a_slow_radio() {
     let (mut signer, link) = (Signer::new(200, 4), air::link(19_200, 200));
     let (rules, mut request) = (signer.whole("rules", &noise(1, 1000), false), Vec::new());

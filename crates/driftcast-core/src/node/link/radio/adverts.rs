@@ -11,7 +11,7 @@ use crate::Uptime;
 use crate::node::link::budget::upkeep::Detail;
 use crate::wire::Advert;
 
-/// A lull is reckoned from at least this gap, so that on a fast link a few lost adverts do not make one.
+/// A lull is reckoned from at least this gap, so that a few lost adverts do not make one.
 const LEAST_LULL_US: u64 = 1_000_000;
 /// A typical advert without its inventory.
 const DIGEST_BYTES: usize = 18;
@@ -178,7 +178,7 @@ impl Adverts {
     /// whose members come and go counts too many of them, so its regular adverts leave long gaps.
     #[inline]
     pub fn lull_ends_at(&self, timers: &Timers) -> Option<Uptime> {
-        (!timers.is_on_battery).then(|| self.silent_from + self.lull_us)
+        (timers.timing.is_slow() && !timers.is_on_battery).then(|| self.silent_from + self.lull_us)
     }
 
     /// Writes the advert that begins a report. Unless `is_due`, it only introduces the requests that follow.

@@ -21,8 +21,6 @@ pub struct Asker {
     /// The payloads that were needed at the last look, and the priority of the best.
     needed: Vec<PayloadId>,
     priority: Priority,
-    /// Whether the best of them is not [bulk](Timing::is_bulk).
-    is_short: bool,
     /// Runs while the best of them is not coming.
     retry: Trickle,
     /// Slows it while a budget holds back, since the round trip may be far longer than the slots suggest.
@@ -56,7 +54,6 @@ impl Asker {
             requests,
             needed,
             priority,
-            is_short: false,
             retry: Trickle::new(now, rng),
             spent_retries: Ration::new(QUICK_ANSWERS_ON_AIR, LONGEST_SILENCE_US),
             urgent: Version(u64::MAX),
@@ -91,7 +88,6 @@ impl Asker {
         let needy = needy_on_air(cx.view, &timers.timing);
         let needed: Vec<_> = needy.iter().map(|(wanted, _)| wanted.id).collect();
         self.priority = needy.first().map_or(Priority::Carried, |(wanted, _)| priority(wanted));
-        self.is_short = needy.first().is_some_and(|(_, partial)| !timers.timing.is_bulk(partial.geometry.len));
         if cx.allowance != Allowance::UNLIMITED {
             let urgent = needy.iter().filter(|(wanted, _)| wanted.urgent);
             self.urgent = urgent.map(|(wanted, _)| cx.view.urgent_version(wanted.id)).max().unwrap_or_default();
@@ -162,10 +158,6 @@ impl Asker {
     /// What the device is waiting for, and since when.
     pub fn waits(&self) -> Option<(Priority, Uptime)> {
         self.needed_since.filter(|_| !self.needed.is_empty()).map(|since| (self.priority, since))
-    }
-
-    pub fn waits_for_little(&self) -> bool {
-        self.is_short
     }
 
     /// Takes a neighbour's request for this device's own, if it asks for as much of the same senders.

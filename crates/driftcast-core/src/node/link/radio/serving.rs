@@ -191,10 +191,7 @@ impl Shared {
         let patiences = now.since(since) / timing.patience_us();
         if !stream.is_worn(timing) {
             let is_overtaken = priority == Priority::Urgent && stream.is_superseded();
-            // A patch would otherwise collide with this stream for as long as that lasts.
-            let is_longer =
-                priority == stream.priority && self.asker.waits_for_little() && timing.is_bulk(stream.spec.len);
-            return (priority > stream.priority || is_overtaken || is_longer) && patiences == 0;
+            return (priority > stream.priority || is_overtaken) && patiences == 0;
         }
         priority >= stream.priority.max(Priority::Taken) && (patiences / WORN_PATIENCES).is_multiple_of(WAITING_SPELLS)
     }
@@ -231,9 +228,9 @@ pub(super) fn gate<'a>(
 ) -> impl Gate + use<'a> {
     let (is_source, round_us) = (timers.is_lone_source(), timers.timing.round_us());
     let answer_at = move |is_urgent| governor.chatter.opens_at(Talk::Answer, is_urgent, is_source);
-    // Bulk gains little from an early start, and a budget pays for haste only with what is urgent.
-    let (timing, is_metered) = (timers.timing, allowance.is_metered());
-    let is_patch = move |it: &Stream| it.priority == Priority::Taken && !is_metered && !timing.is_bulk(it.spec.len);
+    // Bulk and fast links gain little from an early start, and a budget pays for haste only with what is urgent.
+    let (timing, may_hurry) = (timers.timing, timers.timing.is_slow() && !allowance.is_metered());
+    let is_patch = move |it: &Stream| it.priority == Priority::Taken && may_hurry && !timing.is_bulk(it.spec.len);
     let repeat_at = timers.backoff.opens_at(Talk::Answer);
     move |load: Load<'_>| match load {
         Load::Statements { pressing } => answer_at(pressing).max(repeat_at),
