@@ -84,3 +84,32 @@ that is tuned in has a revocation within 15 s with no loss. One that tunes in la
 | Needs beyond a stay count for less | `sat-late` takes 17.6 s, against 16.3 | Kept |
 
 Four constants went, and the new order has nine, so the schedule is no simpler.
+
+## Where the lanes end
+
+These were measured in the core's rig, at 4 kbit/s in frames of 256 bytes, with a listener that is given no fountain in place of 3f2bd40. Each cell counts
+new trucks that lack any class after ten stays of a minute at 20% loss. The beam had no heartbeat.
+
+| Load | Change, by itself | Whose | Before | After |
+|---|---|---|---|---|
+| 24 classes of 3.5 KB | A large fountain goes out once a lane has under 90% of what its symbols need | Today's | 37 of 60 | 0 of 20 |
+| | The same | Earlier | 18 of 30 | 10 of 10 |
+| 64 of 500 bytes | Short cycles also in lanes with under half of their minimum share | Earlier | 18 of 20 | 4 of 20 |
+| 52 of 800 bytes | A thin fountain beside lanes with 3.1 times their bare airtime | Earlier | 19 of 20 | 4 of 20 |
+
+With 3.1, one of today's trucks in 30 missed at an MTU of 200, so it is 3.3.
+
+I also tried no fountain wherever it alone takes the lanes' 99% for each release. Earlier listeners were then as well off as with lanes alone, but
+8 to 32% of today's trucks lacked a class where most of those loads had left none. It was not committed.
+
+An earlier listener that stays tuned in at 5% loss needs these seconds for every class. Each is the median of three, with heartbeats.
+
+| Load | Beside the fountain | Lanes alone |
+|---|---|---|
+| 64 of 700 bytes | 450 | 360 |
+| 32 of 2 KB, which have no fountain | 390 | 390 |
+| 32 of 2.125 KB | 870 | 360 |
+| 32 of 2.5 KB | 1,350 | 480 |
+| 64 of 1.5 KB | 4,350 | 570 |
+
+So it is still worse off in the last three. A beam cannot know the loss, and at 20% lanes alone are near their limit in the first of them, and fail in the others.
