@@ -38,7 +38,7 @@ Seeds 6 and 8 are far over their beam-only 3.8 and 3.5. On seed 6 that was [the 
 
 By arithmetic, a truck that is one step behind needs 2.75 frames of 0.63 s at two thirds of the beam, and 1 s for latency and activation, which makes 3.6.
 The other third is the floor of the 24 KB class (21%), `route-bans` (10%) and the revocation's plain lane (3%). I guessed that the floors had much to spare.
-`bench/beam_floors.py --trucks 200` showed little, on an early build of this schedule. These are C99 / the slowest truck, at 20% loss:
+`bench/beam_minimum.py --trucks 200` showed little, on an early build of this schedule. These are C99 / the slowest truck, at 20% loss:
 
 | MTU | 1.5 KB | 6 KB | 24 KB | 85 KB |
 |---|---|---|---|---|

@@ -212,7 +212,7 @@ fn share_after(minutes: &[i64]) -> f64 {
 }
 
 #[test]
-fn a_bundle_keeps_its_floor_and_no_more_beside_any_run_of_revocations() {
+fn a_bundle_keeps_its_minimum_share_and_no_more_beside_any_run_of_revocations() {
     let feed = Vec::from_iter((0..9).map(|number| 70 + 20 * number));
     let shares = [&[20][..], &[70], &[600], &feed].map(share_after);
     assert!(shares.iter().all(|share| (0.1..0.25).contains(share)), "{shares:?}");

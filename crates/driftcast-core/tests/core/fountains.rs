@@ -323,7 +323,7 @@ fn lacked_from_far_behind(seconds: u64) -> usize {
 }
 
 #[test]
-fn a_busy_fountain_leaves_the_steps_before_a_revocation_their_floor() {
+fn a_busy_fountain_leaves_the_steps_before_a_revocation_their_minimum_share() {
     assert_eq!(lacked_from_far_behind(600), 0);
 }
 

@@ -54,7 +54,7 @@ pub struct Path {
 /// What a wire leaves unsent, since its driver has a cheaper way to do the same.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Quiet {
-    /// New heartbeats, unless the peer asks for one or has lost its floor.
+    /// New heartbeats, unless the peer asks for one or has lost its minimum share.
     pub heartbeats: bool,
     /// The reports of an end that has no news and waits for nothing. The driver must know that the peer is still there.
     pub reports: bool,
@@ -68,8 +68,8 @@ pub struct Quiet {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Listeners {
     /// They got their first bundles elsewhere, so a checkpoint goes out only while no patch leads to its class's newest
-    /// version. Revocations then have the newcomers' floors, which can be over half of a slow beam. It is off because a device
-    /// that is new or wiped would never get a bundle from the beam. See `journal/beam-priorities.md`.
+    /// version. Revocations then have the newcomers' minimum shares, which can be over half of a slow beam. It is off
+    /// because a device that is new or wiped would never get a bundle from the beam. See `journal/beam-priorities.md`.
     pub are_enrolled: bool,
     /// Most of them run a program that cannot read capsules, so revocations go out as plain symbols. Those programs then need
     /// seconds and not minutes. It is off because it costs the others a quarter more. See `journal/beam-priorities.md`.

@@ -16,9 +16,9 @@ use crate::score::{ALLOWANCE, Time};
 use crate::sim::is_beam;
 
 /// Urgent classes leave an ordinary one enough to arrive in this time: half of the allowance, less a margin for losses.
-const FLOOR_US: Time = ALLOWANCE * 2 / 5;
+const ORDINARY_WAIT_US: Time = ALLOWANCE * 2 / 5;
 /// The most that they leave to all ordinary classes together.
-const MOST_FLOORS: f64 = 0.5;
+const MOST_MIN_SHARES: f64 = 0.5;
 /// While an ordinary class is lacked, an urgent one takes no more than brings it in this time.
 const LEAST_WAIT_US: f64 = 100_000.0;
 
@@ -98,25 +98,25 @@ pub fn log_bytes(sizes: &mut Sizes, history: &[usize], to: usize) -> Result<u64>
 
 /// A class's share of a beam that brings `bytes_per_us` to a listener. `demands` is in order of size.
 ///
-/// Ordinary classes have their floors, cheapest first, and then what the urgent classes cannot use. Classes of one kind
-/// share by the square root of their sizes, which makes the sum of the waits least.
+/// Ordinary classes have their minimum shares, cheapest first, and then what the urgent classes cannot use. Classes of
+/// one kind share by the square root of their sizes, which makes the sum of the waits least.
 pub fn share(demands: &[Demand], class: usize, bytes_per_us: f64) -> f64 {
     let Some(own) = demands.iter().find(|demand| demand.class == class) else {
         return 1.0 / (demands.len() + 1) as f64;
     };
     let of_kind = |is_urgent: bool| demands.iter().filter(move |demand| demand.is_urgent == is_urgent);
-    let (mut floors, mut own_floor) = (0.0, 0.0);
+    let (mut min_shares, mut own_min_share) = (0.0, 0.0);
     for demand in of_kind(false) {
-        let floor = demand.bytes / bytes_per_us / FLOOR_US as f64;
-        if floors + floor <= MOST_FLOORS {
-            floors += floor;
-            own_floor += if demand.class == class { floor } else { 0.0 };
+        let min_share = demand.bytes / bytes_per_us / ORDINARY_WAIT_US as f64;
+        if min_shares + min_share <= MOST_MIN_SHARES {
+            min_shares += min_share;
+            own_min_share += if demand.class == class { min_share } else { 0.0 };
         }
     }
     let usable = of_kind(true).map(|demand| demand.bytes / bytes_per_us / LEAST_WAIT_US).sum::<f64>();
-    let urgent = if of_kind(false).next().is_some() { usable.min(1.0 - floors) } else { 1.0 };
+    let urgent = if of_kind(false).next().is_some() { usable.min(1.0 - min_shares) } else { 1.0 };
     let roots: f64 = of_kind(own.is_urgent).map(|demand| demand.bytes.sqrt()).sum();
-    own_floor + own.bytes.sqrt() / roots * if own.is_urgent { urgent } else { 1.0 - floors - urgent }
+    own_min_share + own.bytes.sqrt() / roots * if own.is_urgent { urgent } else { 1.0 - min_shares - urgent }
 }
 
 #[cfg(test)]

@@ -16,7 +16,7 @@ const MAX_CYCLE_FRAMES: f64 = 16.0;
 /// At each end of its stay, which may be only a minute, a lost anchor costs a listener part of a cycle.
 const LONG_CYCLE_US: u64 = 6_000_000;
 /// A cycle may be missed whole, between two stays or with its anchor. So a share with nothing to spare is spent in many
-/// short cycles: this many for each statement that its floor pays for.
+/// short cycles: this many for each statement that its minimum share pays for.
 const TIGHT_CYCLES: f64 = 2.0;
 /// A listener who needs little should hear the statement several times in a stay of a minute, however thin the share.
 const SMALL_NEED_GAP_US: f64 = 15e6;

@@ -13,7 +13,7 @@ use crate::statement::Release;
 
 /// A release is [news](Lack::News) for this long.
 pub const NEWS_S: f64 = 2.0 * HOUR_S;
-/// Those who are far behind or new. No routine need weighs less, however old it is.
+/// The group of listeners who are far behind or new. No routine need weighs less than theirs, however old it is.
 pub const BACKLOG: Group = Group {
     lack: Lack::Backlog,
     bytes: 0,
@@ -32,12 +32,14 @@ const FEW_CHANGES: u64 = 8;
 const LEAST_CHANGE_BYTES: u64 = 400;
 /// A shortcut past cheap releases is sent while its revocation has this weight.
 const SHORTCUT_WEIGHT: f64 = 0.1;
-/// It slows those releases several times over, so they must have added this part of what most listeners lack of it.
+/// A shortcut slows the routine releases after it several times over. So it is sent only if they have added this part
+/// of what most listeners lack of the revocation.
 const LEAST_SEQUEL_PART: f64 = 0.75;
 /// Few listeners cannot use a shortcut, so the release that has passed it keeps this part of the revocation's weight.
 const PASSED_PART: f64 = 1e-3;
-/// If that release is dear, the shortcut keeps only this share once it has sent this many times its bytes.
+/// If the release that has passed a shortcut is long, the shortcut keeps only this share after its head start.
 const SHORTCUT_SHARE: f64 = 0.125;
+/// A shortcut's head start lasts until it has sent this many times what most listeners lack.
 const HEAD_START_ROUNDS: u64 = 3;
 /// A stream that opens with its checkpoint also serves newcomers, so it is cut as if listeners lacked one part in this
 /// many, or this many times what is typical if that is less.
@@ -79,14 +81,15 @@ enum Role {
 enum Sequel {
     /// It takes so long that the shortcut serves every listener that can use it.
     Dear,
-    /// It has added so many bytes to the same stream. Whoever lacks more of that also lacks the revocation, so the shortcut's
-    /// stream serves them, and their floors hasten the revocation.
+    /// It has added so many bytes to the same stream. Whoever lacks more of that also lacks the revocation, so the
+    /// shortcut's stream serves them, and their minimum shares hasten the revocation.
     Appended(u64),
-    /// It is dear, but has its floors or has had hours on the beam. The shortcut only saves typical listeners some time.
+    /// It is dear, but has its minimum shares or has had hours on the beam. The shortcut only saves typical listeners
+    /// some time.
     Bearable,
 }
 
-struct Plan<'a> {
+struct DemandBuilder<'a> {
     view: View<'a>,
     config: &'a LinkConfig,
     terms: Terms<'a>,
@@ -97,15 +100,16 @@ struct Plan<'a> {
 
 pub fn demand(view: View<'_>, config: &LinkConfig, terms: Terms<'_>) -> Demand {
     let urgency = Urgency::new(view.catalog, releases(view));
-    let mut plan = Plan { view, config, terms, urgency, items: Vec::new(), needs: Vec::new() };
-    plan.add_all(&[]);
-    // Where everything has its floor, floors for a shortcut would only take room from what brings its decision anyway.
+    let mut builder = DemandBuilder { view, config, terms, urgency, items: Vec::new(), needs: Vec::new() };
+    builder.add_all(&[]);
+    // Where everything has its minimum share, minimum shares for a shortcut would only take room from what brings its
+    // decision anyway.
     let past_dear =
-        plan.shortcuts(if terms.holds_back { 0 } else { config.bytes_in(DEAR_US) }, |age_s| age_s < URGENT_S);
-    if !past_dear.is_empty() && (terms.holds_back || !shares::all_fit(&plan.needs, plan.items.len())) {
-        plan.add_all(&past_dear);
+        builder.shortcuts(if terms.holds_back { 0 } else { config.bytes_in(DEAR_US) }, |age_s| age_s < URGENT_S);
+    if !past_dear.is_empty() && (terms.holds_back || !shares::all_fit(&builder.needs, builder.items.len())) {
+        builder.add_all(&past_dear);
     }
-    Demand { most_urgent: plan.urgency.most_share(), items: plan.items, needs: plan.needs }
+    Demand { most_urgent: builder.urgency.most_share(), items: builder.items, needs: builder.needs }
 }
 
 /// Each class's newest release, and the active one and the stand-in of a relay that does not have the newest yet.
@@ -135,7 +139,7 @@ fn least_wait_s(age_s: f64) -> f64 {
     (age_s * WAIT_PER_AGE).clamp(LEAST_WAIT_S[0], LEAST_WAIT_S[1])
 }
 
-impl<'a> Plan<'a> {
+impl<'a> DemandBuilder<'a> {
     /// The urgent releases of a wanted age that something dearer than `cheap_bytes` has replaced.
     fn shortcuts(&self, cheap_bytes: u64, is_wanted: impl Fn(f64) -> bool) -> Vec<&'a Release> {
         let catalog = self.view.catalog;
@@ -155,7 +159,7 @@ impl<'a> Plan<'a> {
         offered.filter(|release| is_wanted(self.urgency.urgent_age_s(release)) && can_give(release)).collect()
     }
 
-    /// Makes the plan afresh, with these shortcuts past dear releases.
+    /// Makes the demand afresh, with these shortcuts past dear releases.
     fn add_all(&mut self, past_dear: &[&'a Release]) {
         (self.items, self.needs) = Default::default();
         self.add_roots();
@@ -172,7 +176,8 @@ impl<'a> Plan<'a> {
         }
     }
 
-    /// What has followed a shortcut that needs no floors of its own. `None` if the shortcut is not worth a lane.
+    /// What has followed a shortcut that needs no minimum shares of its own. `None` if the shortcut is not worth a
+    /// lane.
     fn sequel(&self, shortcut: &Release) -> Option<Sequel> {
         let mut own_class = releases(self.view).filter(|later| later.class == shortcut.class);
         let later = own_class.next().filter(|_| own_class.next().is_none())?;
@@ -274,9 +279,9 @@ impl<'a> Plan<'a> {
                 item = checkpoints::or_former(item, release, self.view, self.terms.sent);
             }
             // A shortcut may have the same checkpoint as the release that has passed it.
-            let has_floor =
+            let has_min_share =
                 |need: &Need| self.items[need.item].payload == item.payload && !need.lacks(Lack::Revocation);
-            let is_sent = newer_bytes > 0 && self.needs.iter().any(has_floor);
+            let is_sent = newer_bytes > 0 && self.needs.iter().any(has_min_share);
             let is_whole = item.payload.is_some_and(|spec| self.view.is_whole(spec.id));
             if is_whole && release.len > 0 && !groups.is_empty() && !is_sent {
                 self.add(item, groups);

@@ -100,8 +100,8 @@ impl OnAir {
         f64::from(ROUND_FRAMES) * config.airtime_us(self.frame_bytes()) as f64 / 1e6
     }
 
-    /// The bare airtime of so much content. Like a payload's, it leaves proofs and anchors to a floor's margin. It does count
-    /// the urgent leaves that a listener hears after it has the urgent entries.
+    /// The bare airtime of so much content. Like a payload's, it leaves proofs and anchors to a minimum share's margin.
+    /// It does count the urgent leaves that a listener hears after it has the urgent entries.
     pub fn airtime_s(&self, bytes: u64, config: &LinkConfig) -> f64 {
         let leaves = PATTERN_LEAVES - u32::from(self.description.table_leaves);
         let useful = (leaves - u32::from(self.description.urgent_leaves)).max(1);

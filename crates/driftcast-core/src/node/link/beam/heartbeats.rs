@@ -1,4 +1,4 @@
-//! The heartbeats' share of a beam. A device that has lost its floor has no bundle until it hears one.
+//! The heartbeats' share of a beam. A device that has lost its minimum share has no bundle until it hears one.
 //!
 //! A heartbeat grows with the classes, and a listener needs all of its frames before the next replaces it. So the share goes by
 //! its size and by the chance that it comes whole. `journal/bugs/beam-starves-heartbeats.md` has the figures.

@@ -8,7 +8,8 @@ use crate::node::link::{LinkConfig, Traffic};
 use crate::payload::PayloadSpec;
 use crate::statement::{Kind, Statement};
 
-/// Its listeners need the rest of the promised time for their releases, so a chain's floor is that of this many rounds.
+/// A listener that lacks a chain of roots needs the rest of the promised time for its releases. So the chain's minimum
+/// share is enough to send it this many times.
 const CHAIN_ROUNDS: f64 = 2.0;
 
 /// Something that the beam repeats.

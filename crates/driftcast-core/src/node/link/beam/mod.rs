@@ -4,7 +4,6 @@
 //! It takes one frame at a time from the lane whose [turn](turns) it is.
 
 mod checkpoints;
-mod claims;
 mod cycle;
 mod demand;
 mod fountain;
@@ -12,6 +11,7 @@ mod heartbeats;
 mod item;
 mod lane;
 mod plain;
+mod reservations;
 mod rotation;
 mod schedule;
 mod shards;
@@ -24,11 +24,11 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 
-use self::claims::Claim;
 use self::demand::Terms;
 pub use self::fountain::{FountainShape, LONGEST_GAP_US, OnAir};
 use self::item::Item;
 use self::lane::{Lane, Site};
+use self::reservations::Reservation;
 use self::turns::{Bid, Turns};
 use super::fair::Flow;
 use super::{Allowance, Effects, LinkConfig, LinkId, Listeners, Traffic, View};
@@ -48,7 +48,7 @@ struct Programme {
     sent_bytes: u64,
     /// The urgent version whose share of a spent budget it may use.
     urgent: Version,
-    claim: Claim,
+    reservation: Reservation,
 }
 
 impl Programme {
@@ -116,7 +116,7 @@ impl Carousel {
         if self.is_stale {
             return Some(Uptime(0));
         }
-        let is_paid_for = claims::judge(&self.programmes, self.allowance, self.site.config);
+        let is_paid_for = reservations::judge(&self.programmes, self.allowance, self.site.config);
         self.programmes.iter().filter_map(|programme| programme.due_at(allowed, &is_paid_for)).min()
     }
 
@@ -134,19 +134,19 @@ impl Carousel {
         }
         out.clear();
         let config = self.site.config;
-        claims::grant(&mut self.programmes, self.allowance, &config);
-        let is_paid_for = claims::judge(&self.programmes, self.allowance, config);
+        reservations::grant(&mut self.programmes, self.allowance, &config);
+        let is_paid_for = reservations::judge(&self.programmes, self.allowance, config);
         let due = self.bids(|programme| programme.due_at(allowed, &is_paid_for).is_some_and(|at| at <= now));
         let begun = due.iter().filter(|bid| self.programmes[bid.place].lane.goes_next());
         let begun = begun.max_by_key(|bid| self.programmes[bid.place].item.precedence());
         let Some(bid) = begun.or_else(|| self.turns.next(&due)) else { return allowed };
-        let Programme { item, lane, flow, rests_until, sent_bytes, claim, .. } = &mut self.programmes[bid.place];
+        let Programme { item, lane, flow, rests_until, sent_bytes, reservation, .. } = &mut self.programmes[bid.place];
         *out = lane.next_frame(view, effects).unwrap_or_default();
         if item.payload.is_none() && matches!(lane, Lane::Plain(_)) && !bid.is_in_cycle {
             *rests_until = now + STATEMENT_US / (item.before.len() as u64 + 1);
         }
         let cost_bytes = out.len() + config.frame_overhead;
-        claim.spend(cost_bytes as u64);
+        reservation.spend(cost_bytes as u64);
         *sent_bytes += cost_bytes as u64;
         self.is_stale |= item.until_bytes.is_some_and(|bytes| *sent_bytes >= bytes);
         *flow = self.turns.charge(&due, bid, cost_bytes as f64);
@@ -220,7 +220,7 @@ impl Carousel {
     ) -> Option<Programme> {
         let urgent = view.deliverable_urgent(&item.statement);
         let is_same_need = |kept: &&Programme| kept.urgent == urgent && kept.item.traffic == item.traffic;
-        let claim = kept.as_ref().filter(is_same_need).map_or_else(Claim::default, |kept| kept.claim);
+        let reservation = kept.as_ref().filter(is_same_need).map_or_else(Reservation::default, |kept| kept.reservation);
         let flow = kept.as_ref().filter(|kept| kept.item.is_fast == item.is_fast).map(|kept| kept.flow);
         let (rests_until, sent_bytes) = kept.as_ref().map_or((Uptime(0), 0), |it| (it.rests_until, it.sent_bytes));
         let lane = Lane::new(&item, kept.map(|kept| kept.lane), &mut self.site, view, effects)?;
@@ -228,6 +228,6 @@ impl Carousel {
         // would have a cycle each before any other had its next, and every pass of a satellite would begin alike.
         let at_random = || self.turns.owing(item.is_fast, self.site.rng.f64() * lane.cycle_bytes() as f64);
         let flow = flow.unwrap_or_else(at_random);
-        Some(Programme { item, lane, flow, rests_until, sent_bytes, urgent, claim })
+        Some(Programme { item, lane, flow, rests_until, sent_bytes, urgent, reservation })
     }
 }

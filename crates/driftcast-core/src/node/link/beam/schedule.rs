@@ -8,8 +8,9 @@ use super::shares::{self, Lack, Need};
 use super::takeover;
 use crate::node::link::{LinkConfig, View};
 
-/// A need whose floor is this much of its item's share has no airtime to spare. The item is then cut for it, up to a size
-/// beyond which longer cycles save little. That is in vain if even its lean floor is so many times the share.
+/// A need whose minimum share is this much of its item's share has no airtime to spare. The item is then cut for it, up
+/// to a size beyond which longer cycles save little. That is in vain if even its lean minimum share is so many times
+/// the share.
 const TIGHT_PART: f64 = 0.6;
 const HOPELESS_SHARES: f64 = 1.8;
 const TIGHT_BYTES: u64 = 1200;
@@ -17,12 +18,13 @@ const TIGHT_BYTES: u64 = 1200;
 const FAST_SHARE: f64 = 0.1;
 /// Shards and plain symbols do not add up. So a capsule gains only if it can have this part of a revocation's share.
 const LEAST_CAPSULE_PART: f64 = 0.7;
-/// It has no more than this part if some listeners may be beyond its reach, which must then be twice the typical need,
-/// and this many steps of any size that it has.
+/// A capsule has no more than this part of the share if the log is longer than the capsule, since some listeners then
+/// need the plain symbols.
 const SHORT_CAPSULE_PART: f64 = 0.8;
+/// Such a capsule is sent only if it holds twice the typical need, and this many steps of any size that it has.
 const CAPSULE_STEPS: u64 = 8;
-/// After the first of these counts of shards, whoever was listening has the capsule, unless their program cannot read one.
-/// So until the second, the plain lane has half of their share.
+/// After the first of these counts of shards, whoever was listening has the capsule, unless their program cannot read
+/// one. So until the second count, the plain lane has half of the revocation's share.
 const ENCORE_SHARDS: [u64; 2] = [6, 14];
 
 /// What to send, and its shares.
@@ -30,8 +32,8 @@ pub fn schedule(view: View<'_>, config: &LinkConfig, terms: Terms<'_>) -> Vec<It
     let heartbeats = heartbeats::item(view, config);
     let config = &heartbeats.as_ref().map_or(*config, |item| heartbeats::rest_of_beam(item, config));
     let Demand { mut items, needs, most_urgent } = demand::demand(view, config, terms);
-    let floors = takeover::floors(view, config, terms, &mut items, &needs);
-    items.iter_mut().zip(shares::shares(&needs, &floors, most_urgent)).for_each(|(item, share)| item.share = share);
+    let min_shares = takeover::min_shares(view, config, terms, &mut items, &needs);
+    items.iter_mut().zip(shares::shares(&needs, &min_shares, most_urgent)).for_each(|(item, share)| item.share = share);
     let (revocations, others): (Vec<&Need>, Vec<_>) = needs.iter().partition(|need| need.lacks(Lack::Revocation));
     // A reserve pays only for what every listener can use.
     let has_capsules = !terms.holds_back && !terms.listeners.are_earlier;
@@ -39,15 +41,16 @@ pub fn schedule(view: View<'_>, config: &LinkConfig, terms: Terms<'_>) -> Vec<It
         let item = &mut items[need.item];
         // Where the plain lane is quick enough, it keeps its share, since it also serves newcomers and earlier programs.
         let is_scarce = need.ample_share() > 1.0;
-        let capsule =
-            (has_capsules && is_scarce).then(|| capsule(view, config, terms, item, need, floors[need.item])).flatten();
+        let capsule = (has_capsules && is_scarce)
+            .then(|| capsule(view, config, terms, item, need, min_shares[need.item]))
+            .flatten();
         item.share -= capsule.as_ref().map_or(0.0, |capsule| capsule.share);
         item.is_fast = item.share >= FAST_SHARE;
         items.extend(capsule);
     }
     for need in others {
         let item = &mut items[need.item];
-        if need.floor() >= TIGHT_PART * item.share && need.lean_floor() < HOPELESS_SHARES * item.share {
+        if need.min_share() >= TIGHT_PART * item.share && need.lean_min_share() < HOPELESS_SHARES * item.share {
             item.is_tight = true;
             item.need_bytes = item.need_bytes.max(need.group.bytes.min(TIGHT_BYTES));
         }
@@ -56,14 +59,15 @@ pub fn schedule(view: View<'_>, config: &LinkConfig, terms: Terms<'_>) -> Vec<It
     items
 }
 
-/// The capsule that meets a revocation's `need` sooner than its `plain` item, out of what that has above its `floor`.
+/// The capsule that meets a revocation's `need` sooner than its `plain` item, out of what that has above its
+/// `min_share`.
 fn capsule(
     view: View<'_>,
     config: &LinkConfig,
     terms: Terms<'_>,
     plain: &Item,
     need: &Need,
-    floor: f64,
+    min_share: f64,
 ) -> Option<Item> {
     let mut releases = view.catalog.classes.values().flat_map(|class| class.known_releases());
     let release = releases.find(|release| *release.statement() == plain.statement)?;
@@ -71,7 +75,7 @@ fn capsule(
     let offer = is_newest_payload.then(|| Offer::of(view, release, config))??;
     let is_short = offer.reach_bytes() < release.log_len();
     let most_part = if is_short { SHORT_CAPSULE_PART } else { 1.0 };
-    let share = (most_part * plain.share).min(plain.share - floor.max(need.floor()));
+    let share = (most_part * plain.share).min(plain.share - min_share.max(need.min_share()));
     // A few revocations in a row make the typical need several steps, but put no more listeners beyond the reach.
     let least_bytes = if is_short { CAPSULE_STEPS * need.group.bytes.min(offer.largest_step_bytes) } else { 0 };
     let reaches = offer.reach_bytes() >= least_bytes.max(need.group.bytes * if is_short { 2 } else { 1 });

@@ -1,38 +1,43 @@
-//! Divides a beam's airtime, in one order of priority.
+//! Divides a beam's airtime between its items. A *need* is what one group of listeners lacks of one item, and its *bare
+//! airtime* is the time that those bytes would take on the whole beam, without proofs or losses. The airtime is given
+//! out in this order:
 //!
-//! 1. *Floors* bring each need within the promised ten minutes.
+//! 1. *Minimum shares* bring each need within the promised ten minutes.
 //! 2. Small changes get what brings them in about two.
 //! 3. The newest revocations get the rest, up to the share beyond which no listener would notice.
 //! 4. What they leave goes to everything.
 
 /// The contact after which a device is promised the latest version.
 pub const PROMISE_S: f64 = 600.0;
-/// Floors are granted to needs that take at most this much bare airtime between them.
+/// Minimum shares are granted to needs that take at most this much bare airtime between them.
 pub const ROOM_S: f64 = PROMISE_S / 2.0;
-/// A floor is this many times the bare airtime, which allows for proofs, repeated statements and the mean loss.
+/// A minimum share is this many times the bare airtime, which allows for proofs, repeated statements and the mean loss.
 const MARGIN: f64 = 1.7;
 /// This much of that margin is for statements and anchors.
 const OPENINGS_MARGIN: f64 = 0.3;
-/// It also allows for chance in what is lost. That grows with the square root of the number of frames, which are taken
-/// to be at least this long.
+/// A minimum share also allows for chance in what is lost, by this many times the square root of the number of frames.
 const DEVIATIONS: f64 = 7.0;
+/// For that allowance, each frame is taken to last at least this long.
 const LEAST_FRAME_S: f64 = 0.5;
 /// Symbols are of no use without a statement and an anchor, and a listener may come for only a minute at a time. So a
-/// floor pays for those two at least this often, however few symbols are needed.
+/// minimum share pays for those two at least this often, however few symbols are needed.
 pub const OPENING_GAP_S: f64 = 50.0;
-/// A *bearable* floor has this part of a floor, and the second part of what that has for symbols.
+/// A *bearable* minimum share has this part of a minimum share, and the second part of what that has for symbols.
 const BEARABLE_PARTS: [f64; 2] = [0.65, 0.9];
-/// A *lean* floor is this many times the bare airtime, unless a bearable one is less.
+/// A *lean* minimum share is this many times the bare airtime, unless a bearable one is less.
 const LEAN_MARGIN: f64 = 3.3;
-/// Floors are scaled down to this, so that a revocation is never left with its floor alone.
-pub const MOST_FLOORS: f64 = 0.95;
-/// Floors beyond what is promised leave the newest revocation what brings it in this much bare airtime, within these limits.
+/// Minimum shares are scaled down to this, so that a revocation is never left with its minimum share alone.
+pub const MOST_MIN_SHARES: f64 = 0.95;
+/// Minimum shares beyond what is promised leave the newest revocation what brings it in this much bare airtime, within
+/// these limits.
 const URGENT_WAIT_S: f64 = 5.0;
 const LEAST_URGENT: [f64; 2] = [1.0 / 3.0, 2.0 / 3.0];
-/// A small need's floor is mostly an allowance for chance, so this many times the floor brings it in about two minutes.
-const CHANGE_FLOORS: f64 = 4.0;
-/// No item is raised above this share for that, and together they take at most this part of what revocations would have.
+/// A small need's minimum share is mostly an allowance for chance, so this many times the minimum share brings it in
+/// about two minutes.
+const SMALL_CHANGE_FACTOR: f64 = 4.0;
+/// No item is raised above this share for the sake of a small change.
 const MOST_FOR_CHANGE: f64 = 0.1;
+/// Small changes together take at most this part of what revocations would otherwise have.
 const CHANGES_PART: f64 = 1.0 / 3.0;
 /// A listener stays about this long. It does not wait for the rest of a larger need, so that adds little to the gain.
 const STAY_S: f64 = 30.0;
@@ -42,7 +47,8 @@ const LEAST_LEFT: f64 = 0.01;
 /// What a group of listeners lacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lack {
-    /// An urgent version or a young root. This has no floor, since the same listeners also have one of the other needs.
+    /// An urgent version or a young root. This has no minimum share, since the same listeners also have one of the
+    /// other needs.
     Revocation,
     /// A release that is so new that most of a fleet may lack it.
     News,
@@ -66,7 +72,8 @@ pub struct Need {
     pub frame_s: f64,
     /// The airtime of the statement and the anchor that symbols need. It is zero for a statement alone.
     pub opening_s: f64,
-    /// Whether it has its floor even if other news does not fit, as it stands for many needs that are cheaper than those.
+    /// Whether it has its minimum share even if other news does not fit, as it stands for many needs that are cheaper
+    /// than those.
     pub is_promised: bool,
 }
 
@@ -81,7 +88,7 @@ pub struct Group {
     pub weight: f64,
     /// A shorter wait would gain them nothing that matters.
     pub least_wait_s: f64,
-    /// The most of the beam that they may have beyond their floor.
+    /// The most of the beam that they may have beyond their minimum share.
     pub most_share: f64,
     /// Whether these bytes are of the newest revocation's class.
     pub is_pressing: bool,
@@ -90,24 +97,24 @@ pub struct Group {
 }
 
 impl Need {
-    pub fn floor(&self) -> f64 {
+    pub fn min_share(&self) -> f64 {
         let more_openings_s = self.opening_s * PROMISE_S / OPENING_GAP_S - OPENINGS_MARGIN * self.airtime_s;
-        self.symbols_floor() + more_openings_s.max(0.0) / PROMISE_S
+        self.symbols_min_share() + more_openings_s.max(0.0) / PROMISE_S
     }
 
-    fn symbols_floor(&self) -> f64 {
+    fn symbols_min_share(&self) -> f64 {
         let deviation_s = (self.airtime_s * self.frame_s.max(LEAST_FRAME_S)).sqrt();
         (MARGIN * self.airtime_s + DEVIATIONS * deviation_s) / PROMISE_S
     }
 
     /// What serves 99% of the listeners who hear a minute at a time at 20% loss.
-    pub fn bearable_floor(&self) -> f64 {
-        (BEARABLE_PARTS[0] * self.floor()).max(BEARABLE_PARTS[1] * self.symbols_floor())
+    pub fn bearable_min_share(&self) -> f64 {
+        (BEARABLE_PARTS[0] * self.min_share()).max(BEARABLE_PARTS[1] * self.symbols_min_share())
     }
 
     /// What serves most of those, and all who stay tuned in at 5% loss.
-    pub fn lean_floor(&self) -> f64 {
-        (LEAN_MARGIN * self.airtime_s / PROMISE_S).min(self.bearable_floor())
+    pub fn lean_min_share(&self) -> f64 {
+        (LEAN_MARGIN * self.airtime_s / PROMISE_S).min(self.bearable_min_share())
     }
 
     /// Listeners who need `t` seconds of an item that has a share `s` wait `t / s`. The sum of all waits is least when each
@@ -122,21 +129,21 @@ impl Need {
         self.airtime_s / self.group.least_wait_s
     }
 
-    fn least_share(&self) -> f64 {
+    fn kept_share(&self) -> f64 {
         (self.airtime_s / URGENT_WAIT_S).clamp(LEAST_URGENT[0], LEAST_URGENT[1]).min(self.vessel().cap)
     }
 
     /// What brings a small need in about two minutes.
     pub fn quick_share(&self) -> f64 {
-        (CHANGE_FLOORS * self.floor()).min(MOST_FOR_CHANGE)
+        (SMALL_CHANGE_FACTOR * self.min_share()).min(MOST_FOR_CHANGE)
     }
 
-    pub fn can_have_floor(&self) -> bool {
+    pub fn can_have_min_share(&self) -> bool {
         !self.lacks(Lack::Revocation) && self.airtime_s + self.later_s <= ROOM_S
     }
 
     pub fn is_small_change(&self) -> bool {
-        (self.lacks(Lack::News) || self.lacks(Lack::Changes)) && self.floor() < MOST_FOR_CHANGE
+        (self.lacks(Lack::News) || self.lacks(Lack::Changes)) && self.min_share() < MOST_FOR_CHANGE
     }
 
     pub fn lacks(&self, lack: Lack) -> bool {
@@ -151,8 +158,8 @@ pub fn all_fit<'a>(needs: impl IntoIterator<Item = &'a Need>, count: usize) -> b
 }
 
 /// A share for each item. They add up to 1. Revocations are raised to no more than `most_urgent` between them.
-pub fn shares(needs: &[Need], floors: &[f64], most_urgent: f64) -> Vec<f64> {
-    let mut shares = floors.to_vec();
+pub fn shares(needs: &[Need], min_shares: &[f64], most_urgent: f64) -> Vec<f64> {
+    let mut shares = min_shares.to_vec();
 
     let changes = needs.iter().filter(|need| need.is_small_change());
     let quicken = |need: &Need| {
@@ -161,7 +168,7 @@ pub fn shares(needs: &[Need], floors: &[f64], most_urgent: f64) -> Vec<f64> {
         Vessel { gain: 1.0, cap: haste * need.quick_share(), item: need.item }
     };
     let (revocations, others): (Vec<&Need>, Vec<_>) = needs.iter().partition(|need| need.lacks(Lack::Revocation));
-    let had: f64 = revocations.iter().map(|need| need.group.weight * floors[need.item]).sum();
+    let had: f64 = revocations.iter().map(|need| need.group.weight * min_shares[need.item]).sum();
     let left = |shares: &[f64]| 1.0 - LEAST_LEFT - total(shares);
     pour(left(&shares).min(CHANGES_PART * (left(&shares) + had)), changes.map(quicken), &mut shares);
 
@@ -173,30 +180,31 @@ pub fn shares(needs: &[Need], floors: &[f64], most_urgent: f64) -> Vec<f64> {
     shares.iter().map(|share| share / total(&shares)).collect()
 }
 
-/// A floor for each of `count` items.
+/// A minimum share for each of `count` items.
 ///
-/// Every need is promised its floor if the beam can carry them all in half of the time. If not, the news is promised its
-/// floors if that fits. The rest fill that time cheapest first, starting with the newest revocation's class.
-pub fn floors(needs: &[Need], count: usize) -> Vec<f64> {
-    let mut order = Vec::from_iter(needs.iter().filter(|it| it.can_have_floor()));
+/// Every need is promised its minimum share if the beam can carry them all in half of the time. If not, the news is
+/// promised its minimum shares if that fits. The rest fill that time cheapest first, starting with the newest
+/// revocation's class.
+pub fn min_shares(needs: &[Need], count: usize) -> Vec<f64> {
+    let mut order = Vec::from_iter(needs.iter().filter(|it| it.can_have_min_share()));
     let news = order.iter().copied().filter(|need| need.lacks(Lack::News));
     let (is_all_promised, is_news_promised) = (all_fit(needs, count), all_fit(news, count));
     let is_first = |need: &Need| is_all_promised || need.is_promised || (is_news_promised && need.lacks(Lack::News));
     let rank = |need: &Need| (!is_first(need), !need.group.is_pressing, !need.lacks(Lack::News));
     order.sort_by(|a, b| rank(a).cmp(&rank(b)).then(a.airtime_s.total_cmp(&b.airtime_s)));
 
-    let kept = newest(needs).map(Need::least_share).sum::<f64>().min(LEAST_URGENT[1]);
-    let (mut room, mut floors) = (Room(vec![0.0; count]), vec![0.0; count]);
+    let kept = newest(needs).map(Need::kept_share).sum::<f64>().min(LEAST_URGENT[1]);
+    let (mut room, mut min_shares) = (Room(vec![0.0; count]), vec![0.0; count]);
     for need in order.into_iter().filter(|need| room.admit(need)) {
         let is_its_own = newest(needs).any(|it| it.item == need.item);
-        let owed = if is_its_own { 0.0 } else { kept - newest(needs).map(|it| floors[it.item]).sum::<f64>() };
-        let spare = (MOST_FLOORS.min(1.0 - owed) - total(&floors)).max(0.0);
-        // With no revocation to make room for, all floors are scaled down alike, which leaves each enough.
+        let owed = if is_its_own { 0.0 } else { kept - newest(needs).map(|it| min_shares[it.item]).sum::<f64>() };
+        let spare = (MOST_MIN_SHARES.min(1.0 - owed) - total(&min_shares)).max(0.0);
+        // With no revocation to make room for, all minimum shares are scaled down alike, which leaves each enough.
         let most = if is_first(need) || kept == 0.0 { f64::INFINITY } else { spare };
-        floors[need.item] += (need.floor() - floors[need.item]).clamp(0.0, most);
+        min_shares[need.item] += (need.min_share() - min_shares[need.item]).clamp(0.0, most);
     }
-    let scale = (MOST_FLOORS / total(&floors)).min(1.0);
-    floors.iter().map(|floor| floor * scale).collect()
+    let scale = (MOST_MIN_SHARES / total(&min_shares)).min(1.0);
+    min_shares.iter().map(|min_share| min_share * scale).collect()
 }
 
 /// The needs of those who lack the newest revocation.
@@ -204,7 +212,7 @@ fn newest(needs: &[Need]) -> impl Iterator<Item = &Need> {
     needs.iter().filter(|need| need.lacks(Lack::Revocation) && need.group.is_pressing)
 }
 
-/// By item, the airtime of the largest need that has a floor. Whatever meets it also meets the smaller ones.
+/// By item, the airtime of the largest need that has a minimum share. Whatever meets it also meets the smaller ones.
 struct Room(Vec<f64>);
 
 impl Room {
@@ -279,21 +287,21 @@ mod tests {
     }
 
     fn per_mille(needs: &[Need], most_urgent: f64) -> Vec<f64> {
-        shares(needs, &floors(needs, needs.len()), most_urgent).iter().map(|share| (share * 1e3).round()).collect()
+        shares(needs, &min_shares(needs, needs.len()), most_urgent).iter().map(|share| (share * 1e3).round()).collect()
     }
 
     proptest! {
         #[test]
         fn whatever_fits_in_half_of_the_time_arrives_with_a_margin(needs in needs(), most_urgent in 0.5..1.0) {
-            let shares = shares(&needs, &floors(&needs, ITEMS), most_urgent);
+            let shares = shares(&needs, &min_shares(&needs, ITEMS), most_urgent);
             prop_assert!((total(&shares) - 1.0).abs() < 1e-9 && shares.iter().all(|share| *share > 0.0));
-            let floored = Vec::from_iter(needs.iter().copied().filter(|need| !need.lacks(Lack::Revocation)));
-            for need in &floored {
+            let entitled = Vec::from_iter(needs.iter().copied().filter(|need| !need.lacks(Lack::Revocation)));
+            for need in &entitled {
                 let order = |need: &Need| (!need.lacks(Lack::News), need.airtime_s);
-                let is_in_turn = load_s(floored.iter().filter(|other| order(other) <= order(need))) <= ROOM_S;
-                let news_s = load_s(floored.iter().filter(|other| other.lacks(Lack::News) && other.airtime_s <= ROOM_S));
-                let may_give_way = floored.len() < needs.len() && !(need.lacks(Lack::News) && news_s <= ROOM_S);
-                if load_s(floored.iter()) <= ROOM_S || (is_in_turn && !may_give_way) {
+                let is_in_turn = load_s(entitled.iter().filter(|other| order(other) <= order(need))) <= ROOM_S;
+                let news_s = load_s(entitled.iter().filter(|other| other.lacks(Lack::News) && other.airtime_s <= ROOM_S));
+                let may_give_way = entitled.len() < needs.len() && !(need.lacks(Lack::News) && news_s <= ROOM_S);
+                if load_s(entitled.iter()) <= ROOM_S || (is_in_turn && !may_give_way) {
                     prop_assert!(1.3 * need.airtime_s / shares[need.item] <= PROMISE_S, "{need:?} {shares:?}");
                 }
             }
@@ -305,7 +313,7 @@ mod tests {
         let news = [32.0, 0.3, 0.3, 14.0, 134.0, 0.3, 98.0].map(|airtime_s| (Lack::News, airtime_s));
         let lacks = [(Lack::Changes, 17.0), (Lack::Changes, 374.0)].into_iter().chain(news);
         let needs = Vec::from_iter(lacks.enumerate().map(|(item, it)| need(item, it.0, it.1, 1.0)));
-        assert!(1.3 * 17.0 / floors(&needs, needs.len())[0] <= PROMISE_S);
+        assert!(1.3 * 17.0 / min_shares(&needs, needs.len())[0] <= PROMISE_S);
     }
 
     #[test]
@@ -316,7 +324,7 @@ mod tests {
     }
 
     #[test]
-    fn a_revocation_has_what_floors_and_small_changes_leave() {
+    fn a_revocation_has_what_minimum_shares_and_small_changes_leave() {
         let lacks = [(Lack::Backlog, 50.0), (Lack::Changes, 2.0), (Lack::Revocation, 2.0), (Lack::Backlog, 1000.0)];
         let needs = Vec::from_iter(lacks.iter().enumerate().map(|(item, it)| need(item, it.0, it.1, 1.0)));
         assert_eq!(per_mille(&needs, 1.0), [200.0, 69.0, 721.0, 10.0]);

@@ -1,4 +1,5 @@
-//! Divides the floors between a beam's [fountain](super::fountain) and the plain lanes of the changes that it carries.
+//! Divides the minimum shares between a beam's [fountain](super::fountain) and the plain lanes of the changes that it
+//! carries.
 //!
 //! Earlier programs read only those lanes, and a beam cannot tell who listens. So the fountain first gets what keeps the
 //! ten minutes, then the lanes do, and only what is left makes the fountain faster. `journal/beam-earlier-listeners.md` has
@@ -9,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::demand::{self, BACKLOG, NEWS_S, Terms};
 use super::fountain::{FountainShape, LONGEST_GAP_US, OnAir};
 use super::item::Item;
-use super::shares::{self, Group, Lack, MOST_FLOORS, Need, PROMISE_S};
+use super::shares::{self, Group, Lack, MOST_MIN_SHARES, Need, PROMISE_S};
 use super::urgency::{HOUR_S, Urgency};
 use crate::node::job::fountain::LEAST_ENTRIES;
 use crate::node::link::{LinkConfig, Traffic, View};
@@ -20,24 +21,25 @@ use crate::statement::{Kind, Release};
 /// caught up. So *haste* brings the changes under each of these ages so many times sooner than in ten minutes.
 const HASTES: [(f64, f64); 2] = [(RECENT_S, 8.0), (NEWS_S, 2.5)];
 const RECENT_S: f64 = 0.5 * HOUR_S;
-/// This earns the largest floor, and leaves room for roots.
+/// This earns the largest minimum share, and leaves room for roots.
 const MOST_AIRTIME_S: f64 = 0.96 * shares::ROOM_S;
-/// This part of a small change's floor is enough for a listener who stays tuned in.
+/// This part of a small change's minimum share is enough for a listener who stays tuned in.
 const STEADY_PART: f64 = 0.35;
-/// A fountain that needs over this share takes the ten minutes from earlier programs. It is not sent while every lane has
-/// a [bearable](Need::bearable_floor) floor.
+/// A fountain that needs over this share takes the ten minutes from earlier programs. It is not sent while every lane
+/// has a [bearable](Need::bearable_min_share) minimum share.
 const DEAR_SHARE: f64 = 0.5;
-/// Lanes with [lean](Need::lean_floor) floors bring most of the classes, so beside them the fountain needs only this part of its floor.
+/// Lanes with [lean](Need::lean_min_share) minimum shares bring most of the classes, so beside them the fountain needs
+/// only this part of its minimum share.
 const MOP_UP_PART: f64 = 0.5;
-/// The fountain has the revocations too, so it and the lanes may take more than other floors do.
+/// The fountain has the revocations too, so it and the lanes may take more than other minimum shares do.
 const MOST_TOGETHER: f64 = 0.99;
 /// They take less beside a new root or a revocation that it lacks.
 const MOST_BESIDE_URGENT: f64 = 0.85;
 /// A revocation has the beam until the fountain has it too, or until a later heartbeat than its own shows it to be this old.
 const HEAD_START_S: f64 = 30.0;
 
-/// Adds the fountain's item if the beam has one, and returns each item's floor.
-pub fn floors(
+/// Adds the fountain's item if the beam has one, and returns each item's minimum share.
+pub fn min_shares(
     view: View<'_>,
     config: &LinkConfig,
     terms: Terms<'_>,
@@ -45,19 +47,19 @@ pub fn floors(
     needs: &[Need],
 ) -> Vec<f64> {
     let is_allowed = !terms.holds_back && !terms.listeners.are_earlier;
-    let plain = shares::floors(needs, items.len());
+    let plain = shares::min_shares(needs, items.len());
     let Some(takeover) = is_allowed.then(|| Takeover::of(view, config, items, needs)).flatten() else { return plain };
-    let is_dear = takeover.need(Lack::News, takeover.airtime_s(LATEST)).floor() > DEAR_SHARE;
-    let least = |need: &Need| if is_dear { need.bearable_floor() } else { 0.99 * need.floor() };
+    let is_dear = takeover.need(Lack::News, takeover.airtime_s(LATEST)).min_share() > DEAR_SHARE;
+    let least = |need: &Need| if is_dear { need.bearable_min_share() } else { 0.99 * need.min_share() };
     let is_kept = takeover.served.iter().all(|it| plain[it.need.item] >= least(&it.need));
     if is_kept && !takeover.is_rush() {
         return plain;
     }
     items.push(Item { is_fast: true, ..Item::of(takeover.on_air.description.statement(), Traffic::Ordinary) });
-    takeover.floors(shares::all_fit(needs, items.len()))
+    takeover.min_shares(shares::all_fit(needs, items.len()))
 }
 
-/// Floors by item, which the beam may have no room for.
+/// Minimum shares by item, which the beam may have no room for.
 type Wish = BTreeMap<usize, f64>;
 
 /// What a listener lacks of the fountain's content.
@@ -131,7 +133,7 @@ impl<'a> Takeover<'a> {
             (need.group.bytes <= bytes).then_some(Served { need, age_s })
         };
         let news_fit =
-            shares::all_fit(needs.iter().filter(|it| it.lacks(Lack::News) && it.can_have_floor()), items.len());
+            shares::all_fit(needs.iter().filter(|it| it.lacks(Lack::News) && it.can_have_min_share()), items.len());
         let (mut served, mut unserved) = (Vec::new(), Vec::new());
         for need in needs {
             match serve(*need).filter(|_| !need.lacks(Lack::Revocation)) {
@@ -144,10 +146,13 @@ impl<'a> Takeover<'a> {
         suits.then_some(Self { on_air, config, urgency, releases, served, unserved, place: items.len() })
     }
 
-    /// `all_fit` says whether every need is promised its floor.
-    fn floors(&self, all_fit: bool) -> Vec<f64> {
+    /// `all_fit` says whether every need is promised its minimum share.
+    fn min_shares(&self, all_fit: bool) -> Vec<f64> {
         let with = |own: &[Need], is_counted: &dyn Fn(&&Need) -> bool| {
-            shares::floors(&Vec::from_iter(self.unserved.iter().filter(is_counted).chain(own).copied()), self.place + 1)
+            shares::min_shares(
+                &Vec::from_iter(self.unserved.iter().filter(is_counted).chain(own).copied()),
+                self.place + 1,
+            )
         };
         let rounds = Need { opening_s: self.on_air.round_s(self.config), ..self.need(Lack::News, 0.0) };
         if self.left_out_s() < HEAD_START_S {
@@ -159,54 +164,55 @@ impl<'a> Takeover<'a> {
         let news = Need { is_promised: goes_first, ..self.need(Lack::News, self.airtime_s(NEWS)) };
         let all = with(&[rounds, news, self.need(Lack::Changes, self.airtime_s(CONTENT))], &|_| true);
 
-        let is_news = |it: &&Need| it.group.is_typical && it.lacks(Lack::News) && it.can_have_floor();
+        let is_news = |it: &&Need| it.group.is_typical && it.lacks(Lack::News) && it.can_have_min_share();
         let news_fit = shares::all_fit(self.unserved.iter().filter(is_news).chain([&news]), self.place + 1);
         let is_promised = |it: &&Need| all_fit || it.is_promised || it.is_small_change() || (news_fit && is_news(it));
         let changes = if all_fit { CONTENT } else { LATEST };
-        let mut floors = with(&[rounds, news, self.need(Lack::Changes, self.airtime_s(changes))], &is_promised);
+        let mut min_shares = with(&[rounds, news, self.need(Lack::Changes, self.airtime_s(changes))], &is_promised);
         let limit = if goes_first { MOST_TOGETHER } else { MOST_BESIDE_URGENT };
 
-        let mut shared = floors.clone();
-        shared[self.place] = floors[self.place].min(rounds.floor().max(MOP_UP_PART * floors[self.place]));
-        raise(&mut shared, &self.lanes(Need::lean_floor, |it| all_fit || it.need.group.is_typical), f64::INFINITY);
+        let mut shared = min_shares.clone();
+        shared[self.place] = min_shares[self.place].min(rounds.min_share().max(MOP_UP_PART * min_shares[self.place]));
+        raise(&mut shared, &self.lanes(Need::lean_min_share, |it| all_fit || it.need.group.is_typical), f64::INFINITY);
         // While changes keep coming, trucks fall further behind than such lanes allow for.
         if shared.iter().sum::<f64>() <= limit && self.busy_minutes(NEWS_S) < LEAST_ENTRIES {
-            floors = shared;
+            min_shares = shared;
         }
-        self.wishes(goes_first).iter().for_each(|wish| raise(&mut floors, wish, limit));
+        self.wishes(goes_first).iter().for_each(|wish| raise(&mut min_shares, wish, limit));
         // What is not promised leaves a revocation what it would have had without the lanes.
-        raise(&mut floors, &all.iter().copied().enumerate().collect(), all.iter().sum());
-        raise(&mut floors, &self.lanes(Need::floor, |_| true), limit);
-        floors
+        raise(&mut min_shares, &all.iter().copied().enumerate().collect(), all.iter().sum());
+        raise(&mut min_shares, &self.lanes(Need::min_share, |_| true), limit);
+        min_shares
     }
 
-    /// What the promised floors leave goes to these, in order.
+    /// What the promised minimum shares leave goes to these, in order.
     fn wishes(&self, has_haste: bool) -> [Wish; 6] {
         let hastes = HASTES.map(|(age_s, haste)| haste * self.airtime_s(Lacked { age_s, ..LATEST }));
-        let floor = self.need(Lack::News, hastes.into_iter().fold(0.0, f64::max)).floor();
-        let haste = |is_due: bool| Wish::from_iter((is_due && has_haste).then_some((self.place, floor)));
+        let min_share = self.need(Lack::News, hastes.into_iter().fold(0.0, f64::max)).min_share();
+        let haste = |is_due: bool| Wish::from_iter((is_due && has_haste).then_some((self.place, min_share)));
         let revocations = self.unserved.iter().filter(|it| it.lacks(Lack::Revocation));
         let revocations = revocations.map(|it| (it.item, it.group.weight * it.quick_share()));
-        let lanes =
-            |floor: fn(&Need) -> f64, age_s| self.lanes(floor, |it| it.need.group.is_typical && it.age_s < age_s);
+        let lanes = |min_share: fn(&Need) -> f64, age_s| {
+            self.lanes(min_share, |it| it.need.group.is_typical && it.age_s < age_s)
+        };
         [
-            lanes(|it| STEADY_PART * it.floor(), PROMISE_S),
+            lanes(|it| STEADY_PART * it.min_share(), PROMISE_S),
             haste(self.is_rush()),
             revocations.collect(),
-            lanes(Need::floor, NEWS_S),
-            lanes(Need::floor, f64::INFINITY),
+            lanes(Need::min_share, NEWS_S),
+            lanes(Need::min_share, f64::INFINITY),
             haste(true),
         ]
     }
 
-    /// By item, the largest floor of some served needs.
-    fn lanes(&self, floor_of: fn(&Need) -> f64, is_counted: impl Fn(&&Served) -> bool) -> Wish {
-        let mut floors = Wish::new();
+    /// By item, the largest minimum share of some served needs.
+    fn lanes(&self, min_share_of: fn(&Need) -> f64, is_counted: impl Fn(&&Served) -> bool) -> Wish {
+        let mut min_shares = Wish::new();
         for Served { need, .. } in self.served.iter().filter(is_counted) {
-            let floor = floors.entry(need.item).or_default();
-            *floor = floor.max(floor_of(need));
+            let min_share = min_shares.entry(need.item).or_default();
+            *min_share = min_share.max(min_share_of(need));
         }
-        floors
+        min_shares
     }
 
     /// In how many minutes within this age changes have come. A batch counts once, since it says nothing of what follows.
@@ -219,9 +225,9 @@ impl<'a> Takeover<'a> {
     /// Trucks would be too far behind by then. A long one outlasts its changes, so that they can catch up.
     fn is_rush(&self) -> bool {
         let is_fast = |age_s: f64| self.busy_minutes(age_s) as f64 >= LEAST_ENTRIES as f64 * (age_s / RECENT_S).sqrt();
-        let news = self.lanes(Need::floor, |it| it.need.group.is_typical && it.age_s < NEWS_S);
+        let news = self.lanes(Need::min_share, |it| it.need.group.is_typical && it.age_s < NEWS_S);
         (is_fast(RECENT_S) || is_fast(NEWS_S))
-            && news.into_values().fold(1.0, f64::min) * self.releases.len() as f64 > MOST_FLOORS
+            && news.into_values().fold(1.0, f64::min) * self.releases.len() as f64 > MOST_MIN_SHARES
     }
 
     /// The age of the newest revocation or new root that the edition lacks.
@@ -253,9 +259,11 @@ fn outranks_fountain(need: &Need, Item { statement, payload, .. }: &Item, news_f
     statement.head().kind == Kind::Root || (need.group.is_pressing && !is_whole)
 }
 
-/// Raises each floor the same part of the way to the `wish`, until together they reach `limit`.
-fn raise(floors: &mut [f64], wish: &Wish, limit: f64) {
-    let lacked = Vec::from_iter(wish.iter().map(|(&item, floor)| (item, floor - floors[item])).filter(|it| it.1 > 0.0));
-    let part = (limit - floors.iter().sum::<f64>()) / lacked.iter().map(|it| it.1).sum::<f64>();
-    lacked.into_iter().for_each(|(item, more)| floors[item] += more * part.clamp(0.0, 1.0));
+/// Raises each minimum share the same part of the way to the `wish`, until together they reach `limit`.
+fn raise(min_shares: &mut [f64], wish: &Wish, limit: f64) {
+    let lacked = Vec::from_iter(
+        wish.iter().map(|(&item, min_share)| (item, min_share - min_shares[item])).filter(|it| it.1 > 0.0),
+    );
+    let part = (limit - min_shares.iter().sum::<f64>()) / lacked.iter().map(|it| it.1).sum::<f64>();
+    lacked.into_iter().for_each(|(item, more)| min_shares[item] += more * part.clamp(0.0, 1.0));
 }

@@ -11,8 +11,8 @@ pub const HOUR_S: f64 = 3600.0;
 pub const URGENT_S: f64 = 6.0 * HOUR_S;
 /// The number of those who lack a revocation is taken to fall with the fourth power of its age plus this time.
 const SPREAD_S: f64 = 0.5 * HOUR_S;
-/// Revocations yield to what has no floor as the newest grows old, until after this time they have half of the beam.
-/// Otherwise one revocation would hold up every large bundle for good.
+/// Revocations yield to what has no minimum share as the newest grows old, until after this time they have half of the
+/// beam. Otherwise one revocation would hold up every large bundle for good.
 const YIELD_S: f64 = 12.0 * HOUR_S;
 
 pub struct Urgency<'a> {

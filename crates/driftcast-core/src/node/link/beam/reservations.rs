@@ -9,12 +9,12 @@ use crate::node::link::{Allowance, LinkConfig, Share, Traffic, advert};
 
 /// What one programme has had of the beam, and may still count on.
 #[derive(Clone, Copy, Default)]
-pub struct Claim {
+pub struct Reservation {
     sent_bytes: u64,
     kept_bytes: u64,
 }
 
-impl Claim {
+impl Reservation {
     pub fn spend(&mut self, bytes: u64) {
         (self.sent_bytes, self.kept_bytes) = (self.sent_bytes + bytes, self.kept_bytes.saturating_sub(bytes));
     }
@@ -33,34 +33,37 @@ pub fn grant(programmes: &mut [Programme], allowance: Allowance, config: &LinkCo
     owners.dedup_by(|older, newer| older.item.statement == newer.item.statement);
     owners.sort_by_key(|it| it.item.need_bytes);
     for spare_bytes in [0, config.brief_bytes()] {
-        for Programme { item, claim, .. } in &mut owners {
-            if item.need_bytes <= claim.sent_bytes + claim.kept_bytes + free_bytes {
+        for Programme { item, reservation, .. } in &mut owners {
+            if item.need_bytes <= reservation.sent_bytes + reservation.kept_bytes + free_bytes {
                 let due_bytes = 2 * item.need_bytes + spare_bytes;
-                let more_bytes = due_bytes.saturating_sub(claim.sent_bytes + claim.kept_bytes).min(free_bytes);
-                (claim.kept_bytes, free_bytes) = (claim.kept_bytes + more_bytes, free_bytes - more_bytes);
+                let more_bytes =
+                    due_bytes.saturating_sub(reservation.sent_bytes + reservation.kept_bytes).min(free_bytes);
+                (reservation.kept_bytes, free_bytes) = (reservation.kept_bytes + more_bytes, free_bytes - more_bytes);
             }
         }
     }
 }
 
-/// Tells which of `programmes` the budget has room for. Nothing is of use without the roots, so no claim holds those up.
+/// Tells which of `programmes` the budget has room for. Nothing is of use without the roots, so no reservation holds
+/// those up.
 pub fn judge(
     programmes: &[Programme],
     allowance: Allowance,
     config: LinkConfig,
 ) -> impl Fn(&Programme) -> bool + use<> {
     let urgent_bytes = allowance.urgent_bytes.saturating_sub(kept_bytes(programmes));
-    // A release whose payload has yet to come can make no claim, so the earlier ones have only theirs.
+    // A release whose payload has yet to come can make no reservation, so the earlier ones have only theirs.
     let awaited = programmes.iter().filter(|it| allowance.share.bytes > 0 && it.urgent == Version::NONE);
     let awaited = awaited.filter_map(|it| Some(advert::lead_of(&it.item.statement.head())?.1));
     let from = awaited.fold(allowance.share.from, Version::max);
     move |programme| {
-        let share = if programme.claim.sent_bytes > 0 { Share { from, ..allowance.share } } else { allowance.share };
+        let share =
+            if programme.reservation.sent_bytes > 0 { Share { from, ..allowance.share } } else { allowance.share };
         let left = if programme.is_root() { allowance } else { Allowance { urgent_bytes, share, ..allowance } };
-        programme.claim.kept_bytes > 0 || config.permits(left.for_version(programme.urgent), Traffic::Urgent)
+        programme.reservation.kept_bytes > 0 || config.permits(left.for_version(programme.urgent), Traffic::Urgent)
     }
 }
 
 fn kept_bytes(programmes: &[Programme]) -> u64 {
-    programmes.iter().map(|programme| programme.claim.kept_bytes).sum()
+    programmes.iter().map(|programme| programme.reservation.kept_bytes).sum()
 }

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""The contact that a bundle needs on a 4 kbit/s beam if it has only its floor, since revocations take all the rest.
+"""The contact that a bundle needs on a 4 kbit/s beam if it has only its minimum share, since revocations take all the rest.
 
-beam_floors.py [--lab PROGRAM] [--seed N] [--kb N...] [--mtu N...] [--loss F] [--trucks N] [--jobs N]
+beam_minimum.py [--lab PROGRAM] [--seed N] [--kb N...] [--mtu N...] [--loss F] [--trucks N] [--jobs N]
 
-Each cell is C50 / C99 / the slowest truck, for new trucks that listen a minute at a time. A floor is right if the slowest
+Each cell is C50 / C99 / the slowest truck, for new trucks that listen a minute at a time. That share is right if the slowest
 is a little under the promised 600 s. Whatever it has to spare is taken from revocations.
 """
 
@@ -20,7 +20,7 @@ from beam import BURST_S, contact_at_activation_s
 from cases import HOUR, KB, Plan, id_lists
 
 BURSTS, MOST_AWAY_S = 12, 300
-# By then the bundle is no longer news, which would get more than its floor.
+# By then the bundle is no longer news, which would get more than its minimum share.
 FIRST_BURST_S = 2.1 * HOUR
 
 
