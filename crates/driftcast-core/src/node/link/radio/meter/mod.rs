@@ -38,8 +38,8 @@ pub struct Radio {
     /// The rate, if the driver has measured it.
     told_bps: Option<u64>,
     pending: Option<Pending>,
-    /// When the last frame left, and its length.
-    last: Option<(Uptime, usize)>,
+    /// When the last frame left, and whether it was a long one.
+    last: Option<(Uptime, bool)>,
     period: u64,
     /// For this period and the one before.
     evidence: [Evidence; 2],
@@ -69,8 +69,6 @@ struct Evidence {
     sent_train_bps: u64,
     heard_bps: u64,
     long_frames: u32,
-    /// The highest rate of a frame together with the gap before one that closely followed it. A duty cycle sets it.
-    spaced_bps: u64,
     /// Whether a frame seemed to leave sooner than it could have.
     has_instant_frame: bool,
     /// Whether the radio held this device's frames for most of a train.
@@ -173,10 +171,10 @@ impl Radio {
     /// waited without hearing them. They collided, so that is a sign of load which no frame that arrives can give.
     pub fn polled(&mut self, now: Uptime) -> Option<f64> {
         let Pending { sent_at, len, heard_us } = self.pending.take()?;
-        let (took_us, is_long) = (now.since(sent_at), self.is_long(len));
+        let (took_us, is_long) = (now.since(sent_at), 2 * len > self.config.mtu);
         let is_instant = 4 * took_us < 3 * self.config.airtime_us(len);
         self.count_sent(now, len, took_us, is_long, is_instant);
-        let last = self.last.replace((now, len));
+        let last = self.last.replace((now, is_long));
         // A driver that knows the rate keeps a frame in hand, so its polls do not show when a frame has left.
         if is_instant || self.told_bps.is_some() {
             return Some(0.0);
@@ -186,37 +184,17 @@ impl Radio {
         let wait_us = took_us.saturating_sub(at_rate.airtime_us(len));
         let excess_us = match last {
             // A duty cycle counts from the frame before, and its pause depends on that frame's length.
-            Some((left_at, last_len)) if sent_at.since(left_at) < 2 * took_us => {
-                let gap_us = wait_us + sent_at.since(left_at);
-                let spaced_bps = rate_bps(last_len + self.config.frame_overhead, at_rate.airtime_us(last_len) + gap_us);
-                self.evidence[0].spaced_bps = self.evidence[0].spaced_bps.max(spaced_bps);
-                self.following[usize::from(self.is_long(last_len))].add(gap_us).min(wait_us)
+            Some((left_at, was_long)) if sent_at.since(left_at) < 2 * took_us => {
+                self.following[usize::from(was_long)].add(wait_us + sent_at.since(left_at)).min(wait_us)
             }
             _ => self.lone.add(wait_us),
         };
-        // The pause after a statement is many times that after an advert, and the difference must not pass for collisions.
-        let rested_at = last.map_or(sent_at, |(left_at, last_len)| left_at + self.duty_pause_us(last_len));
-        let excess_us = excess_us.min((sent_at + wait_us).since(rested_at));
         let excess_us = excess_us.min((MOST_TURNS as u64) * at_rate.airtime_us(self.config.mtu));
         let kept = |sum_us: f64| sum_us * (1.0 - 1.0 / SAMPLES as f64);
         self.waited =
             (kept(self.waited.0) + excess_us as f64, kept(self.waited.1) + heard_us.min(2 * excess_us) as f64);
         let unheard_us = excess_us as f64 - heard_us as f64 / (1.0 - USUAL_LOSS);
         Some(unheard_us.max(0.0) / frame_us(&at_rate))
-    }
-
-    fn is_long(&self, len: usize) -> bool {
-        2 * len > self.config.mtu
-    }
-
-    /// For how long the radio rests after a frame of `len` bytes, even if the air is free.
-    fn duty_pause_us(&self, len: usize) -> u64 {
-        let spaced_bps = self.evidence[0].spaced_bps.max(self.evidence[1].spaced_bps);
-        // Any radio leaves short gaps, so only one that is longer than its frame shows a duty cycle.
-        if !(1..self.rate_bps() / 2).contains(&spaced_bps) {
-            return 0;
-        }
-        self.at(spaced_bps).airtime_us(len).saturating_sub(self.at(self.rate_bps()).airtime_us(len))
     }
 
     fn count_sent(&mut self, now: Uptime, len: usize, took_us: u64, is_long: bool, is_instant: bool) {

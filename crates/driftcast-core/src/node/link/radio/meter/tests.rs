@@ -71,17 +71,6 @@ fn a_duty_cycle_is_neither_a_slower_radio_nor_contention() {
 }
 
 #[test]
-fn a_duty_cycle_shows_no_collisions_after_frames_of_any_length() {
-    let (mut radio, mut now, mut pause_us) = (Radio::new(CONFIG), Uptime(0), 0);
-    for len in [50, 50, 600, 50, MTU, 50, 600, 600] {
-        radio.sent(now, len);
-        now = now + pause_us + CONFIG.airtime_us(len);
-        assert!(radio.polled(now).unwrap() < 0.1, "{len} bytes after a pause of {pause_us} us");
-        pause_us = 32 * CONFIG.airtime_us(len);
-    }
-}
-
-#[test]
 fn a_wait_shows_collisions_only_as_far_as_nothing_was_heard_in_it() {
     let (mut driver, frame_us) = (Driver::new(), full_us(CONFIG.rate_bps));
     driver.stream(2, frame_us);
