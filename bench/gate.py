@@ -1,14 +1,12 @@
 #!/usr/bin/env python3
 """Runs every case of cases.py side by side, and fails if one breaks a promise or is slower than it may be.
 
-A case is held to its target on seeds 1, 2 and 3, unless the list gives it other seeds or a ceiling. One that the list
-marks with `misses_ten_minutes` is an open bug: it may break promise 4, and no other.
+A case is held to its target on seeds 1, 2 and 3, unless the list gives it other seeds or a ceiling.
 """
 
 import argparse
 import dataclasses
 import os
-import re
 import subprocess
 import sys
 import tempfile
@@ -22,22 +20,19 @@ from typing import Any
 import cases
 
 SEEDS = [1, 2, 3]
-ONLY_REACH_IS_BROKEN = re.compile(r"FAIL [^:]+: reach x\d+;")
 
 
 def run(lab: Path, job: tuple[str, int, dict[str, Any]]) -> bool:
     name, seed, ceilings = job
-    is_open_bug = ceilings.get("misses_ten_minutes", False)
-    case = dataclasses.replace(cases.CASES[name], **{key: it for key, it in ceilings.items() if key != "misses_ten_minutes"})
+    case = dataclasses.replace(cases.CASES[name], **ceilings)
     began = time.monotonic()
     with tempfile.TemporaryDirectory() as work:
         scenario, out = cases.make(name, Path(work), seed), Path(work, "out")
         # Stopping once every device has every bundle changes no score, but a flood is judged by its totals.
         early = [] if case.signature_checks else ["--stop-early"]
         done = subprocess.run([lab, "sim", scenario, "--out", out, *early], capture_output=True, text=True, check=False)
-        has_run = done.returncode == 0 or (is_open_bug and ONLY_REACH_IS_BROKEN.search(done.stdout) is not None)
+        has_run = done.returncode == 0
         missed, c99 = cases.shortfalls(case, scenario, out / "events.jsonl") if has_run else ([], None)
-    missed = [miss for miss in missed if not (is_open_bug and ONLY_REACH_IS_BROKEN.match(miss))]
     if not has_run or "does not know" in done.stderr:
         missed.append(f"the simulator said: {(done.stderr + done.stdout).strip()[-2000:]}")
     verdict = f"FAILED: {'; '.join(missed)}" if missed else f"under the ceilings {ceilings}" if ceilings else "met"
