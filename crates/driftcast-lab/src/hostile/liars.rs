@@ -8,7 +8,8 @@ use super::mimic::Mimic;
 use super::script::{Cue, Lie, Rule};
 use super::{Arsenal, Hostile};
 
-/// A liar that wants silence stops repeating a request this long after it last heard one, which is beyond any floor.
+/// A liar that wants silence stops repeating a request this long after it last heard one, which is beyond any timer's
+/// deadline.
 const ECHO_US: u64 = 15_000_000;
 
 /// Frames, each with the least milliseconds between two of its kind, and its parts.

@@ -59,7 +59,7 @@ fn the_truck_that_reaches_most_of_the_needy_sends_a_bundle_on() {
 }
 
 #[test]
-fn a_liar_that_claims_to_be_jammed_leaves_bulk_its_floor_and_a_small_bundle_its_burst() {
+fn a_liar_that_claims_to_be_jammed_leaves_bulk_its_guaranteed_rate_and_a_small_bundle_its_burst() {
     for (len, most_ratio) in [(1_000_000, 1.2 / 0.45), (140_000, 1.5)] {
         let ratio = median(|seed| {
             let [alone_s, heckled_s] = ["t0..t3", "t0..t4"].map(|group| {

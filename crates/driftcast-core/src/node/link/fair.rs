@@ -1,7 +1,7 @@
 //! Weighted fair queueing, in its start-time form (Goyal, Vin and Cheng, 1996).
 //!
-//! Flows that have something to send share a link in proportion to their weights, so each weight is also a floor. A
-//! flow saves up no claim while it is idle.
+//! Flows that have something to send share a link in proportion to their weights, so none is starved. A flow saves up
+//! no claim while it is idle.
 
 /// The virtual time of one link.
 #[derive(Clone, Copy, Debug, Default)]

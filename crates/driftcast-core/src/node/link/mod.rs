@@ -2,8 +2,11 @@
 //!
 //! A link sees the node through a read-only [`View`]. A two-way link has one of two drivers, `radio` or `wire`, over
 //! the same parts: `advert` and `requests` say what this device knows and needs, `statements` and `serve` hold what it
-//! owes, and `outbox` decides which goes next. Their constants are all in `tuning`. A one-way link's driver is
-//! `beam`, and `budget` has what a metered link of any kind may send and ask for.
+//! owes, and `outbox` decides which goes next. The constants that they share are in `tuning`. A one-way link's driver
+//! is `beam`, and `budget` has what a metered link of any kind may send and ask for.
+//!
+//! A statement is *pressing* if it is a root, or a release with an urgent version. A *stream* is what a link owes of
+//! one payload. A *report* is an advert with its requests. A budget *holds back* once it can pay only for urgent data.
 
 mod advert;
 mod beam;
@@ -195,7 +198,8 @@ impl Link {
         if let Driver::Peer(peer) = &self.driver { peer.ceiling().mtu } else { self.config.mtu }
     }
 
-    /// Neighbours on a shared link go on advertising unasked.
+    /// Has a wire ask its peer for a report. A shared link needs no such question, since its neighbours advertise
+    /// unasked.
     pub fn ask_for_report(&mut self, now: Uptime) {
         if let Driver::Peer(peer) = &mut self.driver {
             peer.ask_for_report(now);

@@ -21,10 +21,12 @@ use crate::node::plan::Wanted;
 use crate::payload::{Branch, PayloadId};
 use crate::wire::{Advert, LeafMap, Priority, Request};
 
-/// A lease is for at most this many times the airtime of what is needed, taken to lie between these numbers of slots.
+/// A request's window is at most this many times the airtime of what is still needed, since a sender that went on for
+/// longer would only jam others.
 const LEASE_MARGIN: f64 = 1.5;
+/// That limit on the window is kept between these numbers of slots.
 const LEASE_SLOTS: [u64; 2] = [24, 64];
-/// A request without its needs and map, at most.
+/// The most that a request takes, apart from its needs and its map.
 const FIXED_BYTES: usize = 32;
 /// Even the smallest frame has this many requests.
 const LEAST_REQUESTS: usize = 2;
@@ -32,10 +34,13 @@ const LEAST_REQUESTS: usize = 2;
 const RETRIES_BEFORE_OTHERS: u8 = 16;
 /// A payload that has been asked for in vain this often takes turns with the others, and its dearer route is asked for too.
 const PATIENT_TRIES: u8 = 3;
-/// After this many, no part of a budget is kept for it.
+/// A payload that has been asked for in vain this often keeps no part of a budget from the others. It is then asked for
+/// a frame at a time.
 const HOPEFUL_TRIES: u8 = 7;
-/// An urgent payload's turn comes this many times as often as another's, and an offered one's the second number of times.
+/// When a frame has no room for all requests, an urgent payload's turn comes this many times as often as another's.
 const URGENT_TURNS: u64 = 4;
+/// A payload that a neighbour has said it can give has this many times the turns, since that request is likely to be
+/// answered.
 const OFFERED_TURNS: u64 = 16;
 /// The way to the newest release goes first if it is at most this many short answers.
 pub const SHORT_WAYS: u64 = 4;
@@ -340,7 +345,7 @@ impl Requests {
                 transfer.count_try(occasion);
             }
             // A request for no symbols still draws a shortcut.
-            let is_of_use = budget_bytes > 0 || (wanted.urgent && shortcuts::is_roundabout(view, wanted.id));
+            let is_of_use = budget_bytes > 0 || (wanted.urgent && shortcuts::is_of_routine_release(view, wanted.id));
             if is_of_use && request.size() <= room {
                 room -= request.size();
                 requests.push(request);
@@ -359,7 +364,7 @@ impl Requests {
             // Each block may be asked for with a spare symbol.
             let frames = needs.map(|need| need + 1).sum::<u64>().div_ceil(frame_symbols(timing, partial));
             // The peer offers a shortcut once it has heard that ordinary data is held back.
-            let spares_reserve = allowance.ordinary_bytes > 0 && shortcuts::is_roundabout(view, id);
+            let spares_reserve = allowance.ordinary_bytes > 0 && shortcuts::is_of_routine_release(view, id);
             Wish {
                 id,
                 need: Need { urgent: view.urgent_version(id), bytes: partial.needed_bytes() },

@@ -28,6 +28,7 @@ const DOUBT_US: u64 = 25_000;
 const TURN_PASSES: u64 = 2;
 const TURN_US: u64 = 30_000_000;
 
+/// What a link owes of one payload, to all who have asked for it.
 pub struct Stream {
     pub spec: PayloadSpec,
     supply: Supply,
@@ -37,6 +38,7 @@ pub struct Stream {
     pub priority: Priority,
     /// Until then, a request cannot lower the priority.
     priority_until: Uptime,
+    /// When the stream is forgotten, unless another request comes.
     pub lapses_at: Uptime,
     /// See [`View::rank`].
     rank: usize,
@@ -75,6 +77,8 @@ struct Shortest {
     left: u64,
 }
 
+/// Where a stream's symbols come from. A whole payload is minted from, and a partial one forwards the symbols that it
+/// has.
 enum Supply {
     Mint(Box<SymbolSource>),
     Forward(Box<Forwarder>),

@@ -41,20 +41,22 @@ struct Owed {
     /// When this device last sent it.
     aired_at: Option<Uptime>,
     asked_at: Uptime,
-    /// Since when it has been waiting to be sent, and the fewest statements that an asker for it has lacked since.
+    /// Since when it has been waiting to be sent.
     waits_from: Uptime,
+    /// The fewest statements that any asker for it has lacked since then. An asker that lacks few is soon served.
     asked_among: usize,
     /// How many of its pieces a neighbour has just sent, in order.
     overheard: usize,
 }
 
 impl Owed {
-    /// Only the statement itself suppresses it, so its deadline matters to hidden askers alone. A liar can make all
-    /// holders answer at theirs, so it grows with the group, unless this device is the source.
+    /// The limits of its timer. Only a neighbour that sends the very statement can suppress it, so the deadline matters
+    /// only to an asker that cannot hear that neighbour. A liar can make all holders answer at their deadlines. So the
+    /// deadline grows with the group, unless this device brought the statement by another link.
     fn limits(&self, timers: &Timers) -> Limits {
         let own = timers.limits(self.is_pressing);
         let group_us = if timers.is_source { 0 } else { u64::from(timers.others()) * timers.timing.beacon_us / 2 };
-        Limits { max_floor_us: own.max_floor_us.max(group_us.min(timers.routine.max_floor_us)), ..own }
+        Limits { max_deadline_us: own.max_deadline_us.max(group_us.min(timers.routine.max_deadline_us)), ..own }
     }
 
     fn ask(&mut self, now: Uptime, as_of: Uptime, timers: &mut Timers) {
@@ -238,7 +240,7 @@ impl Statements {
             self.owed.len() - 1
         });
         let owed = &mut self.owed[place];
-        // The floor counts only while somebody keeps asking.
+        // The deadline counts only while somebody keeps asking.
         if owed.timer.due_at().is_none()
             && now.since(owed.asked_at) > LULL_PAUSES * timers.limits(owed.is_pressing).max_us
         {

@@ -11,7 +11,8 @@ use crate::Uptime;
 
 /// Backoffs double this many times.
 const MOST_DOUBLINGS: u8 = 3;
-/// Up to this many sources can all answer at will.
+/// If no more neighbours than this can give an answer, each of them may give it without waiting for its share of the
+/// air.
 const FEW_SOURCES: u32 = 4;
 
 pub struct Timers {
@@ -26,8 +27,9 @@ pub struct Timers {
     pub is_quiet: bool,
     /// See [`Node::run_on_battery`](crate::node::Node::run_on_battery). It is set only on a shared link.
     pub is_on_battery: bool,
-    /// For what somebody is waiting for, and for what can wait.
+    /// The limits of a timer for something that a neighbour is waiting for.
     pub pressing: Limits,
+    /// The limits of a timer for something that can wait.
     pub routine: Limits,
     pub labels: Labels,
     pub backoff: Backoff,
@@ -67,7 +69,7 @@ impl Timers {
     /// Returns whether the neighbour seems to be new.
     pub fn hear_nonce(&mut self, now: Uptime, nonce: [u8; 2]) -> bool {
         let others = self.others();
-        let is_new = self.group.hear(now, self.timing.longest_floor_us(), nonce);
+        let is_new = self.group.hear(now, self.timing.longest_deadline_us(), nonce);
         if self.others() != others {
             self.set_timing(self.timing);
         }
@@ -75,7 +77,7 @@ impl Timers {
     }
 
     pub fn hear_equal(&mut self, now: Uptime, nonce: [u8; 2]) {
-        self.equals.hear(now, self.timing.longest_floor_us(), nonce);
+        self.equals.hear(now, self.timing.longest_deadline_us(), nonce);
     }
 
     pub fn forget_equals(&mut self) {

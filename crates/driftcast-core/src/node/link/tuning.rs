@@ -1,4 +1,5 @@
-//! Every tuning constant of the two-way relay, and the timers that follow from them.
+//! The tuning constants that radios and wires share, and the timers that follow from them. A constant that only one
+//! module uses is in that module.
 //!
 //! Two units scale them with the link. A *slot* is about how long a full frame takes to be heard. A *beacon* is the gap
 //! between the adverts of a device that is alone. At 3 Mbit/s they are 8.9 ms and 125 ms. A device may use other
@@ -18,24 +19,28 @@ const LONE_AIRTIMES: u64 = 210;
 /// The least gap between those of a device on a battery. Any other neighbour speaks first, so this only decides how soon
 /// two such devices notice each other.
 pub const BATTERY_BEACON_US: u64 = 8_000_000;
-/// A typical advert with its requests.
+/// The length of a typical advert with its requests.
 pub const REPORT_BYTES: usize = 64;
 /// After this many beacons without a frame a device is alone, and a request that is not repeated has lapsed.
 const PATIENCE_BEACONS: u64 = 16;
-/// The first floor is this many times the airtime of a report from each neighbour, of whom it believes in this many.
-const FLOOR_AIRTIMES: u64 = 16;
+/// A [timer's](super::trickle) first deadline is this many times the airtime of one report from each neighbour. So the
+/// whole group can speak at its deadlines without filling the air.
+const DEADLINE_AIRTIMES: u64 = 16;
+/// No more neighbours than this are counted for a timer, since a liar can make up any number.
 pub const MOST_BELIEVED: u32 = 128;
-/// No floor is longer than this many beacons, or than [`LONGEST_SILENCE_US`].
-const LONGEST_FLOOR_BEACONS: u64 = 256;
-/// The first floor of something that somebody is waiting for is at most this, and doubles twice.
-const PRESSING_FLOOR_US: u64 = 30_000_000;
-/// A fifth of the ten minutes in which the latest version is promised. An idle wire also speaks this often.
+/// No deadline is longer than this many beacons, or than [`LONGEST_SILENCE_US`].
+const LONGEST_DEADLINE_BEACONS: u64 = 256;
+/// The first deadline of something that a neighbour is waiting for is at most this. It doubles twice, which makes
+/// [`LONGEST_SILENCE_US`].
+const PRESSING_DEADLINE_US: u64 = 30_000_000;
+/// The longest that a device stays silent, which is a fifth of the ten minutes in which the latest version is promised.
+/// An idle wire also reports this often.
 pub const LONGEST_SILENCE_US: u64 = 120_000_000;
 /// A device that is being ignored tries at least this often, if the link can carry that.
 const LONGEST_RETRY_US: u64 = 2_000_000;
 /// A device keeps its first pace for this many unanswered tries, which outlasts a long burst of loss.
 pub const QUICK_RETRIES: u8 = 48;
-/// In a pair, tries come as soon as they take no more than one part in this many of the air.
+/// When a device has only one neighbour, its retries may take up to one part in this many of the air.
 const PAIR_AIRTIMES: u64 = 10;
 /// An answer takes a slot, and the question up to one; the third is for jitter.
 const ANSWER_SLOTS: u64 = 3;
@@ -58,16 +63,20 @@ pub const LONGEST_NOTICE_US: u64 = 3_600_000_000;
 pub const SPENT_BEACON_US: u64 = 2 * LONGEST_SILENCE_US;
 /// A wire reports this often to a peer that holds back, in case it has only been said to.
 pub const HELD_REPORT_US: u64 = 4 * LONGEST_SILENCE_US;
-/// So many reports may draw statements from a spent budget without a pause: every page of an inventory, and a few more.
+/// A spent budget answers this many reports with statements before it starts to pause. That covers every page of an
+/// inventory, and a few losses.
 pub const QUICK_ANSWERS: u8 = 16;
-/// On a shared link, the same of the adverts that lack the same, and of the retries of a request.
+/// On a shared link, a spent budget pays this many times for the same answer or request before it starts to pause.
 pub const QUICK_ANSWERS_ON_AIR: u8 = 3;
 /// Routine releases may add this much airtime to the way to an urgent version before a shortcut is offered.
 pub const DEAR_US: u64 = 60_000_000;
-/// On a wire, that airtime is reckoned at no more than this rate.
+/// On a wire, [`DEAR_US`] is reckoned at no more than this rate, since the path may be far slower than the configured
+/// rate.
 pub const SLOW_WIRE_BPS: u64 = 4_000;
-/// On a spent budget, a shortcut is the only answer to so many requests in so long, since answers may be lost.
+/// A spent budget answers this many requests with the shortcut alone, since answers may be lost. It then takes it that
+/// the asker cannot use the shortcut, and sends the symbols that were asked for.
 pub const SHORTCUT_TRIES: u8 = 3;
+/// The count of [`SHORTCUT_TRIES`] starts again after this long.
 pub const SHORTCUT_TRIES_US: u64 = 5 * LONGEST_SILENCE_US;
 /// A peer is not believed if it asks for a rate at which a full frame takes longer than this.
 pub const SLOWEST_FRAME_S: u64 = 10;
@@ -77,9 +86,9 @@ pub const NONCE_US: u64 = 60_000_000;
 
 /// A volunteer sends an answer of up to this many frames whole, and an asker may ask for as many more to allow for loss.
 pub const SHORT_FRAMES: u64 = 16;
-/// One frame in this many of such an answer can be checked without those before it.
+/// One frame in this many of a short answer has a whole proof, so a lost frame makes few others useless.
 pub const ANCHOR_FRAMES: u64 = 4;
-/// Of a longer one it sends this many, and then waits to be chosen.
+/// A volunteer sends this many frames of a longer answer, and then waits for an asker to choose it.
 pub const PROBE_FRAMES: u64 = 2;
 /// An asker judges its senders once in this many slots.
 const ROUND_SLOTS: u8 = 16;
@@ -91,7 +100,8 @@ pub const WINDOW_SLOTS: u8 = 128;
 pub const WINDOW_GAIN: u64 = 4;
 /// An asker whose senders fill less than this share of the link calls for more.
 pub const FULL_SHARE: f64 = 0.7;
-/// One that gets less than this share of what they send takes them to be colliding, and calls for no more.
+/// An asker that receives less than this share of its senders' frames takes them to be colliding, and calls for no
+/// more.
 pub const CLEAN_SHARE: f64 = 0.6;
 /// A stream leaves the air to a better one for this many times the airtime that the other has just used.
 pub const DEFERRED_AIRTIMES: u64 = 4;
@@ -104,7 +114,8 @@ pub const PARTIAL_LABEL: u8 = 48;
 
 /// One request covers about this much, which is also the most that it can set flowing.
 pub const REQUEST_BYTES: usize = 4_000_000;
-/// On a shared link the lease limits what flows, and askers that want the same blocks share more of it.
+/// A request on a shared link may cover this much. The asker's window limits what flows there, and a wider request has
+/// more blocks in common with those of other askers.
 pub const SHARED_REQUEST_BYTES: usize = 9_000_000;
 /// On a radio whose turnaround is measured, a request is taken to be this many round trips old. It has waited in the
 /// asker's modem for the sender's burst to end, and asks again for all that came meanwhile.
@@ -118,13 +129,15 @@ pub const MAX_STATEMENTS: usize = 96;
 /// A stream that has sent its payload this many times over without a pause may be feeding a liar.
 pub const WORN_REPEATS: u64 = 3;
 
-/// Weights in a link's fair queue. Each is also a floor: nothing that is owed is starved.
+/// The weights in a link's fair queue. None is zero, so nothing that is owed is starved.
 pub mod weight {
-    /// Roots and urgent releases, adverts with their requests, and other statements. Timers keep all of these rare.
+    /// Roots and urgent releases go first. Timers keep them rare, so they cannot crowd symbols out.
     pub const PRESSING: f64 = 128.0;
+    /// An advert with its requests goes ahead of symbols too.
     pub const REPORT: f64 = 32.0;
+    /// So does any other statement.
     pub const STATEMENT: f64 = 32.0;
-    /// Symbols, by the priority of the request.
+    /// These three are for symbols, by the priority of the request.
     pub const URGENT: f64 = 2.0;
     pub const TAKEN: f64 = 1.0;
     pub const CARRIED: f64 = 0.01;
@@ -190,8 +203,8 @@ impl Timing {
         PATIENCE_BEACONS * self.beacon_us
     }
 
-    pub fn longest_floor_us(&self) -> u64 {
-        (LONGEST_FLOOR_BEACONS * self.beacon_us).min(LONGEST_SILENCE_US)
+    pub fn longest_deadline_us(&self) -> u64 {
+        (LONGEST_DEADLINE_BEACONS * self.beacon_us).min(LONGEST_SILENCE_US)
     }
 
     pub fn longest_retry_us(&self) -> u64 {
@@ -214,23 +227,24 @@ impl Timing {
         bytes > self.config.bytes_in(BULK_ROUNDS * self.round_us())
     }
 
-    /// The timer of something that somebody is waiting for. Its first floor is one that `others` devices could all keep.
+    /// The timer of something that somebody is waiting for. Its first deadline is one that `others` devices could all
+    /// keep.
     pub fn pressing(&self, others: u32) -> Limits {
         let (max_us, report_us) =
             ((2 * self.beacon_us).min(self.longest_retry_us()), self.config.airtime_us(REPORT_BYTES));
-        let floor_us =
-            max_us.max(FLOOR_AIRTIMES * u64::from(others.min(MOST_BELIEVED)) * report_us).min(PRESSING_FLOOR_US);
+        let deadline_us =
+            max_us.max(DEADLINE_AIRTIMES * u64::from(others.min(MOST_BELIEVED)) * report_us).min(PRESSING_DEADLINE_US);
         let is_pair = others <= 1 && self.round_trip_us == 0;
         let min_us =
             if is_pair { (PAIR_AIRTIMES * report_us).clamp(self.slot_us, self.answer_us()) } else { self.answer_us() };
-        Limits { min_us, max_us, quick_rounds: QUICK_RETRIES, floor_us, max_floor_us: 4 * floor_us }
+        Limits { min_us, max_us, quick_rounds: QUICK_RETRIES, deadline_us, max_deadline_us: 4 * deadline_us }
     }
 
     /// The timer of something that can wait.
     pub fn routine(&self, others: u32) -> Limits {
-        let max_floor_us = self.longest_floor_us();
-        let max_us = self.patience_us().min(max_floor_us / 4).max(self.answer_us());
-        let floor_us = (u64::from(others) * self.beacon_us).clamp(max_us.min(max_floor_us), max_floor_us);
-        Limits { min_us: self.answer_us(), max_us, quick_rounds: 1, floor_us, max_floor_us }
+        let max_deadline_us = self.longest_deadline_us();
+        let max_us = self.patience_us().min(max_deadline_us / 4).max(self.answer_us());
+        let deadline_us = (u64::from(others) * self.beacon_us).clamp(max_us.min(max_deadline_us), max_deadline_us);
+        Limits { min_us: self.answer_us(), max_us, quick_rounds: 1, deadline_us, max_deadline_us }
     }
 }

@@ -16,10 +16,10 @@ use self::channel::{Channel, Sent, airtime_us};
 use self::liar::{Liar, Lie, Script, muzzling, pestering, script};
 use crate::rig::*;
 
-/// The share of the air that the floor keeps for fresh payloads, and for worn ones. The first exceeds the windows' share,
-/// so it is also the most that one holder's symbols take.
-const FRESH_FLOOR: f64 = 2.0 / 3.0;
-const WORN_FLOOR: f64 = 0.45;
+/// The share of the air that the guaranteed rate keeps for fresh payloads, and for worn ones. The first exceeds the
+/// windows' share, so it is also the most that one holder's symbols take.
+const FRESH_GUARANTEE: f64 = 2.0 / 3.0;
+const WORN_GUARANTEE: f64 = 0.45;
 /// The most that the symbols of several holders take, and the most that their chatter does.
 const CROWD_CEILING: f64 = 0.75;
 const CHATTER_CEILING: f64 = 0.25;
@@ -27,7 +27,7 @@ const CHATTER_CEILING: f64 = 0.25;
 const FRESH_PASSES: u64 = 3;
 /// The longest that a holder leaves an asker to a sender whom that asker does not hear.
 const LONGEST_COVER_US: u64 = 240 * SECOND;
-/// No visit may take longer, whatever the floor allows.
+/// No visit may take longer, whatever the guaranteed rate allows.
 const PROMISED_US: u64 = 600 * SECOND;
 
 /// The ceiling is watched for the airtime of this many full frames, which is several bursts.
@@ -168,9 +168,10 @@ impl Visit {
         self.yard.held.iter().copied().chain(self.lacked).collect()
     }
 
-    /// How long the wanted payload takes at half its part of the floor, after each that may go first has worn out. It is
-    /// half since an echo of the holder's symbol counts again, and a rival's counts with the holder's wait for the air.
-    fn floor_us(&self) -> u64 {
+    /// How long the wanted payload takes at half its part of the guaranteed rate, after each that may go first has worn
+    /// out. It is half since an echo of the holder's symbol counts again, and a rival's counts with the holder's wait
+    /// for the air.
+    fn guaranteed_us(&self) -> u64 {
         let weight = |place: usize| if SHAPES[place].1 { 2 } else { 1 };
         let airtime_us = |place: usize| WORLD.payloads[place].airtime_us(&self.yard.link);
         let ahead =
@@ -178,7 +179,7 @@ impl Visit {
         let ahead_us = FRESH_PASSES * ahead.map(airtime_us).sum::<u64>();
         let shared_us =
             airtime_us(self.wanted) * self.known().into_iter().map(weight).sum::<u64>() / weight(self.wanted);
-        ((ahead_us + 2 * shared_us) as f64 / WORN_FLOOR) as u64 + 2 * patience_us(&self.yard.link)
+        ((ahead_us + 2 * shared_us) as f64 / WORN_GUARANTEE) as u64 + 2 * patience_us(&self.yard.link)
     }
 
     fn is_served_within(&self, most_us: u64, hears_liar: bool) -> bool {
@@ -203,7 +204,7 @@ proptest! {
 
     #[test]
     fn no_frames_drive_a_holder_above_the_ceiling(yard in yard()) {
-        yard.check_ceiling(1, FRESH_FLOOR)?;
+        yard.check_ceiling(1, FRESH_GUARANTEE)?;
     }
 }
 
@@ -220,13 +221,13 @@ proptest! {
     #![proptest_config(config(100))]
 
     #[test]
-    fn no_frames_keep_an_asker_from_its_floor(visit in visit()) {
-        prop_assert!(visit.is_served_within(visit.floor_us(), true));
+    fn no_frames_keep_an_asker_from_its_guaranteed_rate(visit in visit()) {
+        prop_assert!(visit.is_served_within(visit.guaranteed_us(), true));
     }
 
     #[test]
-    fn frames_that_an_asker_does_not_hear_only_put_its_floor_off(visit in visit()) {
-        prop_assert!(visit.is_served_within(LONGEST_COVER_US + visit.floor_us(), false));
+    fn frames_that_an_asker_does_not_hear_only_put_its_guaranteed_rate_off(visit in visit()) {
+        prop_assert!(visit.is_served_within(LONGEST_COVER_US + visit.guaranteed_us(), false));
     }
 }
 
@@ -239,13 +240,13 @@ fn insistent(symbols: u16) -> Request {
 }
 
 #[test]
-fn payloads_that_are_asked_for_in_turn_share_one_floor() {
+fn payloads_that_are_asked_for_in_turn_share_one_guaranteed_rate() {
     let script = repeating([Lie::Request { payload: 0, in_turn: true, request: insistent(1) }], 10);
-    Yard { link: radio(1400), held: vec![3, 4, 5], script, seed: 1 }.check_ceiling(1, FRESH_FLOOR).unwrap();
+    Yard { link: radio(1400), held: vec![3, 4, 5], script, seed: 1 }.check_ceiling(1, FRESH_GUARANTEE).unwrap();
 }
 
 #[test]
-fn holders_that_each_answer_every_request_share_one_floor() {
+fn holders_that_each_answer_every_request_share_one_guaranteed_rate() {
     let script = repeating([Lie::Request { payload: 0, in_turn: false, request: insistent(1) }], 10);
     let link = LinkConfig { rate_bps: 250_000, ..radio(1400) };
     Yard { link, held: vec![4], script, seed: 1 }.check_ceiling(3, CROWD_CEILING).unwrap();
@@ -261,20 +262,20 @@ fn genuine(label: u8) -> Lie {
 }
 
 #[test]
-fn the_floor_goes_on_while_false_symbols_fill_the_air_and_keep_every_window_shut() {
+fn the_guaranteed_rate_goes_on_while_false_symbols_fill_the_air_and_keep_every_window_shut() {
     let request = Lie::Request { payload: 0, in_turn: false, request: insistent(1000) };
     let script = Script { lies: vec![(request, 1), (Lie::Junk { first: 0x40, len: 1399 }, 20)], airtimes: 1 };
     let visit = late_visit(radio(1400), &[3], 3, script);
-    assert!(visit.is_served_within(visit.floor_us(), true));
+    assert!(visit.is_served_within(visit.guaranteed_us(), true));
 }
 
 #[test]
 fn a_sender_is_not_stopped_by_an_echo_or_by_its_own_label() {
     let slow = LinkConfig { rate_bps: 250_000, ..radio(1400) };
     let visit = late_visit(slow, &[4], 4, repeating([Lie::Replay { age: 0 }], 2));
-    assert!(visit.is_served_within(visit.floor_us(), true));
+    assert!(visit.is_served_within(visit.guaranteed_us(), true));
     let visit = late_visit(radio(1400), &[3], 3, repeating([genuine(wire::LABELS)], 2));
-    assert!(visit.is_served_within(LONGEST_COVER_US + visit.floor_us(), false));
+    assert!(visit.is_served_within(LONGEST_COVER_US + visit.guaranteed_us(), false));
 }
 
 #[test]
@@ -282,7 +283,7 @@ fn a_chosen_sender_of_a_small_payload_goes_on_beside_a_rival_that_its_asker_does
     let request = Lie::Request { payload: 0, in_turn: false, request: insistent(1000) };
     let script = Script { lies: vec![(request, 1), (genuine(47), 10)], airtimes: 3 };
     let visit = late_visit(radio(1400), &[2], 2, script);
-    assert!(visit.is_served_within(visit.floor_us(), false));
+    assert!(visit.is_served_within(visit.guaranteed_us(), false));
 }
 
 #[test]
@@ -293,7 +294,7 @@ fn urgent_offers_to_a_false_crowd_leave_turns_for_an_ordinary_one() {
         Lie::Request { payload: 0, in_turn: true, request },
     ];
     let visit = late_visit(radio(1400), &[0, 1, 3], 3, repeating(lies, 4));
-    assert!(visit.is_served_within(LONGEST_COVER_US + visit.floor_us(), false));
+    assert!(visit.is_served_within(LONGEST_COVER_US + visit.guaranteed_us(), false));
 }
 
 #[test]

@@ -50,7 +50,7 @@ impl<'a> Admission<'a> {
         if wanted.taken || (self.relays_all && ordinary_bytes > 0) || partial.needed_bytes() <= self.most_relayed_bytes
         {
             Verdict::Symbols
-        } else if shortcuts::is_roundabout(self.view, wanted.id) {
+        } else if shortcuts::is_of_routine_release(self.view, wanted.id) {
             Verdict::Shortcut
         } else {
             Verdict::Nothing

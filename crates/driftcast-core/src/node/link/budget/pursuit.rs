@@ -3,9 +3,10 @@
 
 use crate::node::link::Allowance;
 
-/// The longest pause between its requests.
+/// The longest pause between the requests of a pursuit.
 pub const PAUSE_US: u64 = 10_000_000;
-/// They take one part in this many of what the reserve can spare. With the probes, that is under a quarter of a day's budget.
+/// A pursuit takes one part in this many of what the reserve can spare. With the probes, that is under a quarter of a
+/// day's budget.
 const PARTS: u64 = 3;
 
 #[derive(Clone, Copy, Default)]

@@ -118,19 +118,20 @@ pub fn worth_offering<'a>(catalog: &Catalog, class: &'a Class, cheap_bytes: u64)
     shortcut.is_shorter_than(newest, cheap_bytes).then_some(shortcut)
 }
 
-/// Whether the payload is a routine release's, which is urgent only for the earlier decision that it includes.
-pub fn is_roundabout(view: View<'_>, id: PayloadId) -> bool {
+/// Whether the payload belongs to a newest release that is routine. It can be urgent only for an earlier revocation
+/// that it includes, to which a shortcut may lead sooner.
+pub fn is_of_routine_release(view: View<'_>, id: PayloadId) -> bool {
     passing_class(view.catalog, id).is_some()
 }
 
-/// Whether such a payload should wait for a shortcut that is in hand, or is [ahead of it](is_behind).
+/// Whether a routine release's payload should wait for a shortcut that is in hand, or is [ahead of it](is_behind).
 pub fn waits(view: View<'_>, id: PayloadId, now: Uptime, is_unanswered: impl Fn(PayloadId) -> bool) -> bool {
     let is_in_hand = |class: &Class| class.work.is_fallback_in_hand && taken(class).is_some_and(|it| !names(it.0, id));
     passing_class(view.catalog, id).is_some_and(is_in_hand)
         || is_behind(view, id, |other, since| is_unanswered(other) && is_quiet(view, other, since, now))
 }
 
-/// Whether a shortcut is wanted before such a payload, and has not stalled since it was taken.
+/// Whether a shortcut is wanted before this routine release's payload, and has not stalled since it was taken.
 pub fn is_behind(view: View<'_>, id: PayloadId, has_stalled: impl Fn(PayloadId, Uptime) -> bool) -> bool {
     let shortcut = passing_class(view.catalog, id).and_then(taken);
     let Some((shortcut, since)) = shortcut.filter(|(held, _)| !names(held, id)) else { return false };

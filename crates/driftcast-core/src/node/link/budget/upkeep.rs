@@ -18,7 +18,8 @@ use crate::wire::{Advert, Inventory};
 const SWEEPS: usize = 3;
 /// A neighbour that has been away for this long is not looked for any more.
 const LONGEST_PURSUIT_US: u64 = 3_600_000_000;
-/// So many sweeps are remembered.
+/// The digests of this many of the latest sweeps are remembered. A *sweep* is one sending of every page of the
+/// inventory.
 const KNOWN_SWEEPS: usize = 32;
 
 /// What an advert has of the inventory.

@@ -43,8 +43,8 @@ pub struct Adverts {
 fn limits(timers: &Timers) -> Limits {
     let (pressing, group_us) = (timers.pressing, 2 * u64::from(timers.others() + 1) * timers.timing.beacon_us);
     Limits {
-        floor_us: pressing.floor_us.max(2 * pressing.max_us),
-        max_floor_us: group_us.min(timers.routine.max_floor_us),
+        deadline_us: pressing.deadline_us.max(2 * pressing.max_us),
+        max_deadline_us: group_us.min(timers.routine.max_deadline_us),
         ..pressing
     }
 }
@@ -114,7 +114,8 @@ impl Adverts {
         }
         // The deadline is for the whole inventory.
         let (pages, whole) = (advert::pages(view.catalog, timers.timing.config.mtu), limits(timers));
-        let limits = Limits { floor_us: whole.floor_us / pages, max_floor_us: whole.max_floor_us / pages, ..whole };
+        let limits =
+            Limits { deadline_us: whole.deadline_us / pages, max_deadline_us: whole.max_deadline_us / pages, ..whole };
         if self.timer.suppress(now, limits) {
             self.pages.pass();
             self.repeat(now, timers);
@@ -194,7 +195,7 @@ impl Adverts {
         let (timing, draw) = (timers.timing, timers.rng.u64(..));
         if self.nonce_until <= now {
             self.nonce = Advert::nonce_of(timers.rng.u16(..), self.beacon_at.is_none() && self.nonce != [0; 2]);
-            self.nonce_until = now + NONCE_US.max(2 * timing.longest_floor_us());
+            self.nonce_until = now + NONCE_US.max(2 * timing.longest_deadline_us());
         }
         let mut advert = advert::compose(view.catalog, self.nonce, draw);
         if self.beacon_at.is_none() && timers.others() > 1 {
@@ -202,7 +203,8 @@ impl Adverts {
         }
         if is_due {
             // In a group that has long agreed, the digest is enough.
-            let is_settled = self.timer.is_relaxed() && now.since(self.inconsistent_at) > timing.longest_floor_us() / 4;
+            let is_settled =
+                self.timer.is_relaxed() && now.since(self.inconsistent_at) > timing.longest_deadline_us() / 4;
             let is_worthwhile =
                 !is_settled || self.is_shown || self.beacon_at.is_some() || self.timer.due_at().is_some();
             // A spent budget pays for each page about once, so none may take another's turn.

@@ -11,10 +11,10 @@ use crate::statement::Statement;
 use crate::wire::Advert;
 use crate::{ClassId, Version};
 
-/// So many questions are remembered.
+/// This many different questions are remembered. One more replaces the one that was answered longest ago.
 const MAX_QUESTIONS: usize = 64;
 
-/// The latest to be answered is last.
+/// The questions that have been answered, in that order.
 #[derive(Default)]
 pub struct Answers(VecDeque<Question>);
 

@@ -18,10 +18,13 @@ const NEEDY_PARTS: u64 = 3;
 const LONGEST_WAIT: f64 = 0.15;
 /// Symbols that take less than one part in this many of the air add nothing to that airtime.
 const TRICKLE_PARTS: u64 = 4;
-/// A frame of another payload takes this many frames from it, so the count soon passes to the payload that flows.
+/// A frame of another payload takes this many frames from the airtime that was heard, so the count soon passes to the
+/// payload that is flowing.
 const RIVAL_FRAMES: u64 = 8;
-/// A device draws one of this many labels. They are lower by the second number times the square root of its count.
+/// A device draws its label from a range of this many.
 const RANK_LABELS: u8 = 6;
+/// That range is lower by this much times the square root of the number of needy neighbours, since askers choose low
+/// labels.
 const RANK_STEP: f64 = 7.0;
 
 #[derive(Default)]
@@ -44,7 +47,7 @@ impl Frontier {
     /// The neighbour with this nonce has asked for `bytes` of a bulk payload.
     pub fn hear_request(&mut self, now: Uptime, nonce: [u8; 2], bytes: u64, spec: &PayloadSpec, timing: &Timing) {
         if NEEDY_PARTS * bytes > spec.len.min(SHARED_REQUEST_BYTES as u64) {
-            self.needy.hear(now, timing.longest_floor_us(), nonce);
+            self.needy.hear(now, timing.longest_deadline_us(), nonce);
         } else {
             self.forget(nonce);
         }

@@ -6,7 +6,7 @@ use crate::node::link::tuning::Timing;
 
 /// A wait for this many unheard frames may be a run of losses.
 const LOST_FRAMES: f64 = 2.0;
-/// Longer waits that add up to this many frames, with no symbol between them, are not.
+/// The asker is jammed once longer waits add up to this many frames, with no symbol between them.
 const JAM_FRAMES: f64 = 8.0;
 /// A jam is over after this many rounds without a sign of it.
 const JAM_ROUNDS: u64 = 8;

@@ -295,7 +295,7 @@ impl Shared {
             let (priority, is_coming) = (self.asker.waits().map(|(priority, _)| priority), self.asker.is_receiving());
             // What would only be carried is asked for when the link is quiet.
             let is_spare = priority == Some(Priority::Carried) && !is_coming;
-            let at = if is_spare { chatter.quiet_at().clamp(at, at + timing.longest_floor_us()) } else { at };
+            let at = if is_spare { chatter.quiet_at().clamp(at, at + timing.longest_deadline_us()) } else { at };
             at.max(chatter.opens_at(Talk::Question, is_coming || priority == Some(Priority::Urgent), false))
         });
         // A budget does not pay for a guess that somebody has come.

@@ -16,9 +16,10 @@ use crate::wire::{Priority, Request};
 
 /// A radio that hides its queue cannot feel a crowd of senders, so it stops for this many times less help.
 const BLIND_CAUTION: u64 = 8;
-/// A device that needs something leaves the air to the answer for the link's patience. What is worn gives way for this
-/// many times as long, and again in one such spell out of the second number.
+/// A device that is waiting for an answer leaves the air to it. Its fresh streams give way for the link's patience, and
+/// its worn ones for a *spell* of this many patiences.
 const WORN_PATIENCES: u64 = 5;
+/// While the device goes on waiting, its worn streams give way for one spell in this many.
 const WAITING_SPELLS: u64 = 3;
 /// An overdue probe waits for a window for at most this many rounds.
 const OVERDUE_ROUNDS: u64 = 4;
@@ -142,13 +143,14 @@ impl Shared {
         }
     }
 
-    /// Tells the governor of symbols that serve a stream's askers, and returns for how long they meet its floor. If the
-    /// stream is the one that should finish first, the others leave it the air.
+    /// Tells the governor of symbols that serve a stream's askers, and returns for how long they meet its guaranteed
+    /// rate. If the stream is the one that should finish first, the others leave it the air.
     pub(super) fn count_service(&mut self, now: Uptime, place: usize, len: usize, turn_us: u64, is_own: bool) -> u64 {
         let (timing, streams) = (&self.timers.timing, &self.outbox.streams);
         let (id, priority) = (streams.all[place].spec.id, streams.all[place].priority);
         let (mut own, mut total, mut most) = (0.0, 0.0, 0.0);
-        // A payload keeps its part until its last symbols are paid for, or requests in turn would give each a whole floor.
+        // A payload keeps its part until its last symbols are paid for, or requests in turn would give each a whole
+        // guaranteed rate.
         let takes_part = |stream: &Stream| {
             stream.spec.id == id || stream.is_owing() || self.governor.is_in_debt(now, stream.spec.id)
         };
@@ -157,7 +159,8 @@ impl Shared {
             most = if other == place || streams.all[other].is_owing() { weight.max(most) } else { most };
             own = if other == place { weight } else { own };
         }
-        // What is only carried, or holds up an answer to this device, has the floor that it would have beside a better one.
+        // What is only carried, or holds up an answer to this device, has the guaranteed rate that it would have beside
+        // a better one.
         if priority == Priority::Carried || self.awaits_answer(now, &streams.all[place]) {
             total += weight::FIRST * weight::URGENT;
         }
@@ -246,7 +249,7 @@ pub(super) fn gate<'a>(
         Load::Symbols(stream) => {
             let at = governor.symbols_at(now, stream.spec.id, stream.priority, stream.deferred_until);
             match &stream.tenure {
-                // An overdue probe is chatter, since the floor counts help that a hidden asker may not hear.
+                // An overdue probe is chatter, since the guaranteed rate counts help that a hidden asker may not hear.
                 Some(tenure) if tenure.offer() == Offer::Overdue => match tenure.due_at() {
                     Some(due_at) => governor.window_at(now).min(due_at + OVERDUE_ROUNDS * round_us),
                     None => at.min(answer_at(stream.priority == Priority::Urgent)),

@@ -3,9 +3,9 @@
 //! It *volunteers* when a request is open to all, sends a short probe under a fresh label, and goes on only for as long
 //! as askers keep choosing that label. Without progress nobody renews the lease, and the load falls.
 //!
-//! While the help of other senders meets the payload's floor, the holder is *covered*. It then does not volunteer, and it
-//! stops for lower labels. An asker may be out of their reach, though. So a covered holder still volunteers when it is
-//! *overdue*, and goes on if an asker *prefers* it, by naming it first.
+//! While the help of other senders meets the payload's guaranteed rate, the holder is *covered*. It then does not
+//! volunteer, and it stops for lower labels. An asker may be out of their reach, though. So a covered holder still
+//! volunteers when it is *overdue*, and goes on if an asker *prefers* it, by naming it first.
 //!
 //! A device on a battery *rests* for a while before each probe. Any help then keeps it from volunteering, even when it is overdue.
 
@@ -19,13 +19,15 @@ use crate::node::link::trickle::{Limits, Trickle};
 use crate::node::link::tuning::{LINE_NEIGHBOURS, PARTIAL_LABEL, PROBE_FRAMES, WINDOW_GAIN, WINDOW_SLOTS};
 use crate::wire::{LABELS, Priority, Request};
 
-/// A probe doubles up to this many times while nobody chooses or covers the sender. In a pair it starts at the second.
+/// A probe's length doubles up to this many times while nobody chooses or covers the sender.
 const MOST_DOUBLINGS: u8 = 5;
+/// With only one neighbour a probe jams nobody, so it starts as if it had doubled this many times.
 const PAIR_DOUBLINGS: u8 = 4;
 /// Each new sender that is heard puts off being overdue by this many full frames, so a crowd's probes stay rare.
 const PROBE_GAP_FRAMES: u64 = 150;
-/// That is limited to this long, or for a short urgent answer to this many times the link's patience.
+/// However many senders it hears, a covered holder is overdue after this long.
 const LONGEST_COVER_US: u64 = 240_000_000;
+/// For a short urgent answer, it is overdue after this many times the link's patience.
 const URGENT_COVER_PATIENCES: u64 = 10;
 /// Requests that choose others can be forged, so they put off volunteering by at most this many rounds.
 const MOST_YIELDED_ROUNDS: u64 = 4;
@@ -112,7 +114,7 @@ pub struct Call<'a> {
 
 /// A liar may call and pose as a sender long before a real asker comes, so this timer's deadline does not grow.
 fn limits(timers: &Timers) -> Limits {
-    Limits { min_us: timers.timing.slot_us, max_floor_us: timers.pressing.floor_us, ..timers.pressing }
+    Limits { min_us: timers.timing.slot_us, max_deadline_us: timers.pressing.deadline_us, ..timers.pressing }
 }
 
 fn labels(is_forwarding: bool) -> Range<u8> {
@@ -134,7 +136,7 @@ impl Calls {
 
     fn is_overdue(&self, now: Uptime, timers: &Timers) -> bool {
         let urgent_us = if timers.is_quiet {
-            timers.pressing.floor_us
+            timers.pressing.deadline_us
         } else {
             URGENT_COVER_PATIENCES * timers.timing.patience_us()
         };
@@ -198,7 +200,7 @@ impl Tenure {
         self.label.is_some_and(|label| request.senders.contains(&label))
     }
 
-    /// Help comes in bursts, so it must be ahead of the floor by more than chance.
+    /// Help comes in bursts, so it must be ahead of the guaranteed rate by more than chance.
     fn is_covered(&self, now: Uptime, timers: &Timers) -> bool {
         self.covered_until > now + timers.timing.answer_us() / 2
     }
@@ -219,7 +221,7 @@ impl Tenure {
         let (timing, request) = (timers.timing, call.request);
         self.leased_until.take_if(|until| *until <= now);
         // The deadline counts only while somebody keeps calling.
-        let lull_us = call.lull_us.max(2 * timers.pressing.max_us + timers.pressing.max_floor_us);
+        let lull_us = call.lull_us.max(2 * timers.pressing.max_us + timers.pressing.max_deadline_us);
         if self.timer.due_at().is_none() && now.since(self.calls.last_at) > lull_us {
             self.start_afresh(now, timers);
         }
@@ -295,8 +297,8 @@ impl Tenure {
         (self.calls, self.unheeded, self.offer) = (Calls::new(now, timers), 0, Offer::None);
     }
 
-    /// Somebody seems to be sending the payload under `label`. If the frame was genuine and new, `met_us` is for how long
-    /// it meets the floor. Help is remembered for `memory_us`.
+    /// Somebody seems to be sending the payload under `label`. If the frame was genuine and new, `met_us` is for how
+    /// long it meets the guaranteed rate. Help is remembered for `memory_us`.
     pub fn overhear(&mut self, now: Uptime, label: Option<u8>, met_us: Option<u64>, memory_us: u64, timers: &Timers) {
         let (timing, is_better) = (&timers.timing, label <= self.label);
         // A sender that reaches fewer of the needy is no cover, until the askers have shown that they would keep it.
@@ -361,8 +363,8 @@ impl Tenure {
             self.chosen = (u64::MAX, 0);
             let labels = self.rank.as_ref().map_or(labels(is_forwarding), |rank| rank.labels.clone());
             self.label = Some(timers.labels.draw(labels, &mut timers.rng));
-            // A payload that nobody chooses must still get its floor. The length is random, so that of two hidden
-            // senders one is heard alone at the end.
+            // A payload that nobody chooses must still get its guaranteed rate. The length is random, so that of two
+            // hidden senders one is heard alone at the end.
             let doublings = self.unheeded.saturating_add(if timers.others() <= 1 { PAIR_DOUBLINGS } else { 0 });
             let frames = timers.rng.u64(PROBE_FRAMES..=PROBE_FRAMES << doublings.min(MOST_DOUBLINGS));
             self.credit_bytes = (frames * timers.timing.config.mtu as u64).max(self.calls.short_bytes * 3 / 2);

@@ -44,9 +44,11 @@ use crate::{ClassId, Uptime, Version};
 
 /// After this many unanswered reports the inventory is left out, since a peer that cannot answer may still pay for them.
 const FULL_RETRIES: u8 = 3;
-/// A reserve forgets a stream after this long without a request, or what short contacts lose would wear the stream out.
+/// An end that holds back forgets a stream after this long without a request. Otherwise the symbols that are lost at
+/// the end of each short contact would add up, and make the stream count as worn.
 const HELD_LAPSE_US: u64 = 8_000_000;
-/// Urgent releases that have begun to come are taken to have come within a first pause that has doubled so often.
+/// After an urgent release has come, more are expected for a time, and no long payload is asked for. That time is a
+/// spent budget's first pause, doubled this many times.
 const NEWS_DOUBLINGS: u8 = 3;
 
 pub struct Peer {

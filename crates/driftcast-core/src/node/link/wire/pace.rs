@@ -1,7 +1,8 @@
 //! How often a wire may repeat itself while either end has a budget, and what pays for that.
 //!
-//! The first few tries are paid as what they ask for. Later ones are [probes](crate::node::Traffic::Probe), so no number of them
-//! uses up what a revocation needs. Only something verified starts the count again.
+//! A *try* is a report that asks for a reply. The first few are paid for as the traffic that they ask for. Later ones
+//! are paid for as [probes](crate::node::Traffic::Probe), which have a share of their own, so no number of them uses up
+//! what a revocation needs. Only something verified starts the count again.
 
 use crate::Uptime;
 use crate::node::link::Allowance;
@@ -10,9 +11,9 @@ use crate::node::link::budget::ration::pause_us;
 use crate::node::link::trickle::doubled;
 use crate::node::link::tuning::{FIRST_RATIONED_US, LONGEST_SILENCE_US, Timing};
 
-/// So many tries are made without a pause of this module's.
+/// This many tries go at the wire's usual pace. The pause doubles after each further one.
 const QUICK_TRIES: u32 = 2;
-/// So many are paid as what they ask for.
+/// This many tries are paid for as the traffic that they ask for, and later ones as probes.
 const PAID_TRIES: u32 = 4;
 /// The pause between probes doubles up to this, or to what the budget affords if that is longer.
 const PROBE_US: u64 = 10_000_000;
@@ -70,6 +71,7 @@ impl Pace {
         self.tries < 2 * ASKING_EVERY || self.tries.is_multiple_of(ASKING_EVERY)
     }
 
+    /// When the next try may go.
     pub fn free_at(&self, timing: &Timing, allowance: Allowance, prospect: Prospect) -> Uptime {
         let Some(times) = self.tries.checked_sub(QUICK_TRIES).filter(|_| !self.is_excused) else { return Uptime(0) };
         let affordable_us = allowance.probe_gap_us(self.tried_bytes).unwrap_or(LONGEST_SILENCE_US);

@@ -10,7 +10,8 @@ use crate::wire::{Advert, ClassFilter, Search, Synopsis};
 
 /// About what a release's statement costs, with its part of a report.
 const STATEMENT_BYTES: u64 = 400;
-/// More statements than this would cost more than the peer's pages do.
+/// An end sends at most this many revocations on a guess that the peer has lost them. More would cost more than the
+/// peer's inventory does.
 const MAX_GUESSES: usize = 4;
 
 impl Peer {
@@ -37,7 +38,8 @@ impl Peer {
         self.disagrees() && self.synopsis().is_some_and(|theirs| theirs.newest_urgent == self.own.newest_urgent)
     }
 
-    /// An end that is ahead first brings the other level.
+    /// Whether this end may lack an urgent version that the peer has. An end that is ahead says no, since it first
+    /// brings the other level.
     pub(super) fn may_lack(&self) -> bool {
         let Some(theirs) = self.synopsis().filter(|_| self.disagrees()) else { return false };
         let by_sum = theirs.search.urgent_sum.map_or(Ordering::Equal, |sum| Some(sum).cmp(&self.own.search.urgent_sum));

@@ -12,17 +12,19 @@ use crate::node::link::tuning::{LINE_NEIGHBOURS, REPORT_BYTES, Timing};
 
 /// Nothing is spaced out for this long, which outlasts a fade.
 const GRACE_US: u64 = 5_000_000;
-/// Gaps are drawn from a spread of one part in this many of the time since.
+/// After the grace, each gap is drawn from a *spread* of one part in this many of the time that the repeats have gone
+/// on.
 const RUN_PARTS: u64 = 4;
-/// That is at most this many reports, or full frames for an answer, for each neighbour beyond those of a line. It
-/// believes in at most the second number of them.
+/// The spread is at most the airtime of this many frames for each neighbour beyond [`LINE_NEIGHBOURS`]. They are
+/// reports for a question, and full frames for an answer.
 const RIVAL_FRAMES: u64 = 8;
+/// At most this many such neighbours are counted, since a liar can make them up.
 const MOST_RIVALS: u32 = 48;
 /// No gap is longer than this. The delay before an answer may be twice as long.
 const LONGEST_GAP_US: u64 = 30_000_000;
-/// A run is over after this many of the link's patiences without a repeat.
+/// A run of repeats is over after this many of the link's patiences without one.
 const LULL_PATIENCES: u64 = 3;
-/// Progress shortens it by this many times the airtime.
+/// Useful symbols shorten a run by this many times their airtime.
 const RELIEF_AIRTIMES: u64 = 8;
 
 #[derive(Default)]

@@ -12,46 +12,53 @@ use fastrand::Rng;
 use crate::Uptime;
 use crate::node::link::tuning::{REPORT_BYTES, Timing};
 
-/// The share of the air at which the draw shuts everybody out. Below the second the link is *quiet*.
+/// When chatter takes this share of the air, the draw shuts every device out.
 const BUSY_SHARE: f64 = 0.25;
+/// While chatter takes less than this share, the link is *quiet*, and has room for answers that may not be needed.
 const QUIET_SHARE: f64 = 0.1;
 /// Adverts that nobody has asked for keep all chatter below this share.
 const SPARE_SHARE: f64 = 0.04;
-/// The most of the bucket that a device ignores. Half as much again is ignored for what is urgent.
+/// A device's draw lets it ignore at most this many slots in the bucket. For what is urgent it ignores half as many
+/// more.
 const DEPTH_SLOTS: u64 = 6;
 /// A device's draw is this much more likely to be nothing than to be the most. The draw suits a crowd of that size.
 const CROWD: f64 = 128.0;
 /// However full liars keep the bucket, a device gets a turn after this many times the airtime of a report, on average.
 /// The second is for what is urgent.
 const TURN_REPORTS: [u64; 2] = [1280, 384];
-/// Devices that obey the draw cannot keep the bucket overfull for [`LONGEST_GAP_US`]. Waiting longer would then gain
-/// nothing, so turns come at least this often, unless frames collide.
+/// Devices that obey the draw cannot keep the bucket overfull for [`LONGEST_GAP_US`], so that shows a liar. Waiting
+/// longer would then gain nothing, and turns come at least this often unless frames collide.
 const DEFIED_TURN_US: u64 = 5_000_000;
-/// One device's share of a quiet link, and of one that is full of chatter.
+/// One device's share of a quiet link.
 const MOST_SHARE: f64 = 0.25;
+/// One device's share of a link that is full of chatter.
 const LEAST_SHARE: f64 = 1.0 / 600.0;
 /// The share of a device that has answers which few others have, whatever the load.
 const SOURCE_SHARE: f64 = 0.1;
-/// No other takes more than an equal part among its neighbours, of whom it believes in this many.
+/// Any other device takes at most an equal part among its neighbours. It counts at most this many, since a liar can
+/// make them up.
 const MOST_PARTS: u32 = 32;
 /// Of devices whose adverts collide, this many keep their usual turns to show what they have.
 const SHOWN_TOGETHER: u32 = 4;
 /// The share falls by the factor e for each rise of the chatter by one part in this many of the air.
 const STEEPNESS: f64 = 18.0;
-/// The load is a moving average of periods of this many slots, in which each has one of these weights. It falls slowly,
-/// since less is also heard when more collides.
+/// The load is a moving average over periods of this many slots.
 const PERIOD_SLOTS: u64 = 8;
+/// The weight of a period that raises the load.
 const RISE_WEIGHT: f64 = 0.5;
+/// The weight of a period that lowers it. This is small, since less is also heard when more frames collide.
 const FALL_WEIGHT: f64 = 0.05;
 /// A frame that has waited for more than this many frames without hearing them has met collisions.
 const COLLIDED_FRAMES: f64 = 2.0;
 /// A longer wait than this shows hidden senders that overlap, and no larger crowd.
 const MOST_COLLIDED_FRAMES: f64 = 8.0;
-/// Collisions divide the share by up to this much. Each frame that meets none divides that by the second.
+/// Collisions divide a device's share by a factor, the *squeeze*, of up to this much.
 const MOST_SQUEEZE: f64 = 4000.0;
+/// Each frame that meets no collision divides the squeeze by this.
 const RELIEF: f64 = 1.4;
-/// Nor is the share divided by more than this for each neighbour, counting a few that have not been heard.
+/// The squeeze is at most this much for each neighbour, so that a small group does not fall silent.
 const SQUEEZE_PER_NEIGHBOUR: f64 = 16.0;
+/// That limit allows for this many neighbours whose frames have all collided.
 const UNHEARD_NEIGHBOURS: u32 = 8;
 /// Collisions leave a preferred sender as many turns as this many of its neighbours would have together.
 const PREFERRED_TURNS: f64 = 4.0;

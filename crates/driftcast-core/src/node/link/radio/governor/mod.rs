@@ -4,7 +4,8 @@
 //! the device's own waits, and which of the symbols heard would help an asker.
 //!
 //! - The *ceiling* confines symbols to windows once a burst is over. The holes between them are for hidden neighbours.
-//! - The *floor* lets a payload through, whatever else would hold it back, until somebody has given it its share.
+//! - The *guaranteed rate* lets a payload through, whatever else would hold it back, until somebody has given it its
+//!   share.
 //! - *Chatter*, which is every frame that no asker has chosen, has a share of its own: see [`chatter`].
 
 mod backoff;
@@ -26,36 +27,37 @@ use crate::wire::Priority;
 const CEILING: f64 = 0.55;
 /// A hole is long enough for a request and its answer, and for a few tries.
 const HOLE_SLOTS: u64 = 8;
-/// Each is longer or shorter by up to this share.
+/// Each hole is longer or shorter by up to this share, so that senders which cannot hear each other fall out of step.
 const HOLE_JITTER: f64 = 0.4;
-/// Others' symbols keep a silent device in a hole for at most this many times its length. A liar that an asker does
-/// not hear could otherwise meet the floor, and keep the windows shut too.
+/// Other senders' symbols keep a silent device in a hole for at most this many times the hole's length. Otherwise a
+/// liar that the asker cannot hear could seem to give it the guaranteed rate, and keep this device's windows shut too.
 const LONGEST_HOLES: u64 = 8;
 /// A burst lasts for twice the airtime of its payload, within these bounds.
 const BURST_US: u64 = 10_000_000;
 const LONGEST_BURST_US: u64 = 60_000_000;
 /// Even in a burst, symbols that are not urgent take only this share, so that urgent news can be heard.
 const ORDINARY_SHARE: f64 = 7.0 / 8.0;
-/// Urgent ones take this share, once half of the shortest burst is over.
+/// Urgent symbols take all of the air for the first half of the shortest burst, and this share after that.
 const URGENT_SHARE: f64 = 15.0 / 16.0;
-/// The share of the air that is kept for the payloads that are asked for, while they are fresh and once they are worn.
-const FRESH_FLOOR: f64 = 2.0 / 3.0;
-const WORN_FLOOR: f64 = 0.45;
+/// The payloads that are asked for are guaranteed this share of the air between them, while they are fresh.
+const FRESH_GUARANTEE: f64 = 2.0 / 3.0;
+/// They are guaranteed this share once they are worn, or while an asker is jammed.
+const WORN_GUARANTEE: f64 = 0.45;
 /// A payload is worn once the link has carried it [`WORN_REPEATS`] times, and at least this many frames.
 const WORN_FRAMES: u64 = 24;
 /// Wear is meant to stop what goes on and on, so a few honest askers in a row get at least this much airtime.
 const LEAST_WORN_US: u64 = 1_500_000;
 /// A small payload that is worn takes one part in this many of the air.
 const LAP_AIRTIMES: u64 = 8;
-/// Symbols that this device needed count this many times over against the floors of what it serves.
+/// Symbols that this device needed count this many times over against the guaranteed rates of what it serves.
 const DISPLACED_TURNS: u64 = 8;
-/// However many payloads share the floor, each gets a frame this often.
+/// However many payloads share the guaranteed rate, each gets a frame this often.
 const LONGEST_WAIT_US: u64 = 60_000_000;
 
 /// Symbols that serve a payload's askers: this device's own, or helpful ones of another's.
 pub struct Service {
     pub priority: Priority,
-    /// The payload's part of the floor, from 0 to 1.
+    /// The payload's part of the guaranteed rate, from 0 to 1.
     pub part: f64,
     pub airtime_us: u64,
     /// How long this device needed to send them, or would have needed.
@@ -85,7 +87,7 @@ struct Account {
     id: PayloadId,
     /// The airtime of the whole payload.
     airtime_us: u64,
-    floor: Bucket,
+    guarantee: Bucket,
     /// Keeps a worn payload from going round more often than askers need.
     laps: Bucket,
     /// The airtime for which the link has carried it, less the rests since, and how much of that makes it worn.
@@ -95,7 +97,7 @@ struct Account {
     rests_from: Uptime,
     /// Whether its burst has run out, and has not yet been half made up for.
     is_burst_over: bool,
-    /// Until then it has only its floor, in bursts that are each followed by a pause of about `pause_us`.
+    /// Until then it has only its guaranteed rate, in bursts that are each followed by a pause of about `pause_us`.
     pausing_until: Uptime,
     pause_us: u64,
 }
@@ -163,11 +165,15 @@ impl Governor {
     pub fn asked(&mut self, now: Uptime, id: PayloadId, len: u64, held_bytes: u64, timing: &Timing) -> bool {
         let place = self.accounts.iter().position(|account| account.id == id).unwrap_or_else(|| {
             self.accounts.retain_mut(|account| {
-                let is_recent = now.since(account.floor.empty_at) < LONGEST_WAIT_US;
+                let is_recent = now.since(account.guarantee.empty_at) < LONGEST_WAIT_US;
                 account.rest(now, timing);
                 is_recent || account.wear_us > 0
             });
-            self.accounts.push(Account { id, floor: Bucket { empty_at: now, is_shut: false }, ..Account::default() });
+            self.accounts.push(Account {
+                id,
+                guarantee: Bucket { empty_at: now, is_shut: false },
+                ..Account::default()
+            });
             self.accounts.len() - 1
         });
         let (account, config) = (&mut self.accounts[place], &timing.config);
@@ -178,7 +184,7 @@ impl Governor {
         account.is_worn()
     }
 
-    /// An asker says that it is [jammed](super::jam). A liar can say so too, which is why the floor remains.
+    /// An asker says that it is [jammed](super::jam). A liar can say so too, which is why the guaranteed rate remains.
     pub fn hear_of_jam(&mut self, now: Uptime, id: PayloadId, timing: &Timing, rng: &mut Rng) {
         for account in self.accounts.iter_mut().filter(|account| account.id == id) {
             account.pausing_until = jam::pausing_until(now, timing);
@@ -200,9 +206,9 @@ impl Governor {
         self.account(id).is_some_and(Account::is_worn)
     }
 
-    /// Whether the payload has had more than its floor.
+    /// Whether the payload has had more than its guaranteed rate.
     pub fn is_in_debt(&self, now: Uptime, id: PayloadId) -> bool {
-        self.account(id).is_some_and(|account| account.floor.empty_at > now)
+        self.account(id).is_some_and(|account| account.guarantee.empty_at > now)
     }
 
     /// Counts the airtime of any frame, this device's or another's.
@@ -228,14 +234,14 @@ impl Governor {
         }
     }
 
-    /// Returns for how long the symbols meet the payload's floor.
+    /// Counts symbols of a payload. Returns the time for which they satisfy its guaranteed rate.
     pub fn served(&mut self, now: Uptime, id: PayloadId, service: &Service, timing: &Timing) -> u64 {
         let Some(account) = self.accounts.iter_mut().find(|account| account.id == id) else { return 0 };
         let most_wear_us = account.worn_us + (account.worn_us / 4).min(timing.patience_us());
         account.wear_us = (account.wear_us + service.airtime_us).min(most_wear_us);
         account.rests_from = now + timing.patience_us() / 2;
         let is_pausing = now < account.pausing_until;
-        let share = if account.is_worn() || is_pausing { WORN_FLOOR } else { FRESH_FLOOR };
+        let share = if account.is_worn() || is_pausing { WORN_GUARANTEE } else { FRESH_GUARANTEE };
         let mut met_us = (service.turn_us as f64 / share / service.part) as u64;
         if account.is_worn() {
             // It goes round as often as askers try again, or if it is large, at least once before they give up.
@@ -250,14 +256,14 @@ impl Governor {
         }
         met_us = met_us.min(LONGEST_WAIT_US);
         let depth_us = if is_pausing { account.pause_us } else { hole_us(timing) };
-        account.floor.pour(now, met_us, depth_us, timing.help_memory_us(account.is_worn()));
+        account.guarantee.pour(now, met_us, depth_us, timing.help_memory_us(account.is_worn()));
         met_us
     }
 
     /// Symbols that this device needed have taken `turn_us` from a payload that is no more pressing.
     pub fn displaced(&mut self, now: Uptime, id: PayloadId, turn_us: u64, timing: &Timing) {
         for account in self.accounts.iter_mut().filter(|account| account.id == id) {
-            account.floor.pour(now, DISPLACED_TURNS * turn_us, hole_us(timing), timing.patience_us() / 2);
+            account.guarantee.pour(now, DISPLACED_TURNS * turn_us, hole_us(timing), timing.patience_us() / 2);
         }
     }
 
@@ -276,7 +282,8 @@ impl Governor {
         if from < self.window_until { Uptime(0) } else { self.hole_until }
     }
 
-    /// When a payload may next send a frame. It would rather wait until `deferred_until`, but the floor comes first.
+    /// When a payload may next send a frame. It would rather wait until `deferred_until`, but the guaranteed rate comes
+    /// first.
     pub fn symbols_at(&self, now: Uptime, id: PayloadId, priority: Priority, deferred_until: Uptime) -> Uptime {
         let Some(account) = self.account(id) else { return Uptime(0) };
         let mut ceiling_at = self.window_at(now.max(deferred_until)).max(account.laps.opens_at());
@@ -289,6 +296,6 @@ impl Governor {
         ceiling_at = ceiling_at.max(account.pausing_until);
 
         let hole_ends_at = self.bursts[usize::from(priority == Priority::Urgent)].opens_at();
-        ceiling_at.max(deferred_until).min(account.floor.opens_at()).max(hole_ends_at)
+        ceiling_at.max(deferred_until).min(account.guarantee.opens_at()).max(hole_ends_at)
     }
 }

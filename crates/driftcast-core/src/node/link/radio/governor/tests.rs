@@ -76,7 +76,7 @@ fn a_burst_has_the_air_for_twice_its_payload_and_then_symbols_keep_to_the_window
     assert!(sender.share(5, 0, &[]) > 0.99);
     assert!((0.92..0.95).contains(&sender.share(11, 0, &[])));
     sender.share(2, 0, &[]);
-    assert_near(sender.share(6, 0, &[]), FRESH_FLOOR);
+    assert_near(sender.share(6, 0, &[]), FRESH_GUARANTEE);
     sender.share(10, 0, &[]);
     assert_near(sender.share(60, 0, &[]), CEILING);
 }
@@ -85,7 +85,7 @@ fn a_burst_has_the_air_for_twice_its_payload_and_then_symbols_keep_to_the_window
 fn the_burst_of_a_long_payload_ends_after_about_a_minute() {
     let mut sender = Sender::new(100 * LARGE_BYTES, Priority::Urgent);
     sender.share(75, 0, &[]);
-    assert_near(sender.share(60, 0, &[]), FRESH_FLOOR);
+    assert_near(sender.share(60, 0, &[]), FRESH_GUARANTEE);
 }
 
 #[test]
@@ -186,7 +186,7 @@ proptest! {
     })]
 
     #[test]
-    fn a_worn_payload_stays_between_its_floor_and_the_ceiling_whatever_is_heard(
+    fn a_worn_payload_stays_between_its_guaranteed_rate_and_the_ceiling_whatever_is_heard(
         noise in prop::collection::vec((0..1400usize, any::<bool>()), 0..8),
         deferred_us in prop_oneof![Just(0), 1..SECOND],
         part in prop_oneof![Just(1.0), 0.05..1.0],
@@ -194,10 +194,10 @@ proptest! {
     ) {
         let mut sender = Sender::worn(LARGE_BYTES, if is_urgent { Priority::Urgent } else { Priority::Taken });
         sender.part = part;
-        // What it has had beyond its floor is remembered for a patience.
+        // What it has had beyond its guaranteed rate is remembered for a patience.
         sender.share(timing().patience_us() / SECOND, deferred_us, &noise);
         let share = sender.share(30, deferred_us, &noise);
         // A frame that has begun is finished, which makes both windows and holes a little longer.
-        prop_assert!((0.9 * WORN_FLOOR * part..1.06 * CEILING).contains(&share), "{}", share);
+        prop_assert!((0.9 * WORN_GUARANTEE * part..1.06 * CEILING).contains(&share), "{}", share);
     }
 }

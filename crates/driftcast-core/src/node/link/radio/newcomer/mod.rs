@@ -60,7 +60,8 @@ impl Newcomer {
         let (is_asked, least) = asked.fold((false, u64::MAX), |(is_asked, least), block| {
             (is_asked || block == number, least.min(helped(block)))
         });
-        // While nothing is owed any block counts, or holders that have each answered would each have a floor of their own.
+        // While nothing is owed any block counts, or holders that have each answered would each have a guaranteed rate
+        // of their own.
         if least < u64::MAX && (!is_asked || helped(number) >= least + MOST_LEAD) {
             return None;
         }
