@@ -25,7 +25,7 @@ loaded, so the processor time is the better guide. Each row includes those above
 The last row also had the trial `55b53204`, which is described below. With 24 bundles, taking blocks in the same order once the commons
 is half full gave 1.4 Gbit/s against 0.8. The processor time did not fall, so that may be noise.
 
-[The manual](../docs/performance.md#bulk-from-a-gateway) has the final figures. Their host was shared: the three runs waited 154, 18 and 8 s
+[The manual](../docs/benchmarks.md#a-gateway-on-four-cores) has the final figures. Their host was shared: the three runs waited 154, 18 and 8 s
 for its processors, and were faster in that order. Even the best misses the target in three of five cases.
 
 ## Why these designs

@@ -75,3 +75,12 @@ yards from 27.3 to 25.2 s, with the same record. A flooder also turns back to pl
 - **Thinning the floods** saves about a third, but weakens the model.
 - **A profile-guided build for the native processor** took a hot yard from 71 to 50 s in a trial. It is no part of `cargo build`.
 - What is left is flat. A hostile frame takes 0.15 to 1 µs to make and refuse, and there are 1.6 million in each simulated second.
+
+## Longer runs that did not finish
+
+A profile-guided build for the native processor (`-Ctarget-cpu=native -Cprofile-use`), trained on a slice of another seed, took 48.9 and 48.1 processor seconds
+for 400 s of 9,360 devices. The plain release build beside it took 67.6 and 63.6. The records were the same.
+
+I guessed from that slice that six hours would fit in 45 minutes. But a slice has no large bundle in flight. With one, the whole fleet ran only 3 to 5 times as fast as
+real time on a shared machine, and used 12 of 22 threads when they were free. A run of `--hours 24` reached 1 h 35 min in 14 minutes, and one of `--hours 4` about as far in 19. I ended both for other work.
+A run that is ended leaves no record, which should be mended before the next try.
