@@ -58,7 +58,7 @@ A keyless relay that was fed by wires had no fountain, since only the heartbeat 
 | **The relay subscribes on the wires that bring it news, and its peers do the same** | Only the path to the issuer pays |
 
 Anybody may subscribe, so a subscriber chooses only the size of the symbols, and not even that if the issuer has a beam.
-The core's tests passed, but with real daemons the relay got only the first edition: a gateway gave an idle guest no link. `wired_relay_has_no_fountain` tests that a subscriber keeps one.
+The core's tests passed, but with real daemons the relay got only the first edition: a gateway gives an idle guest no link.
 
 ## The day's beam gave nothing
 

@@ -91,8 +91,6 @@ impl Template {
                 Some(Part::Advert(heard)) => advert = Some(heard),
                 Some(Part::Request(request)) => requests.push(request),
                 Some(Part::Head(piece) | Part::Piece(piece)) if self.pieces.contains(piece) => {}
-                // Only a link passes editions on.
-                Some(Part::Subscription(_)) => return PeerFrame::Probe(Traffic::Ordinary),
                 Some(Part::Skipped) => {}
                 _ => break,
             }

@@ -47,10 +47,6 @@ impl Editions {
         self.offer(cx);
     }
 
-    pub fn is_subscribed(&self, now: Uptime) -> bool {
-        self.theirs.is_some_and(|(until, _)| now < until)
-    }
-
     fn offer(&mut self, cx: &Context<'_>) {
         if let Some(((until, held), on_air)) = self.theirs.as_mut().zip(cx.view.fountain)
             && cx.now < *until

@@ -16,7 +16,7 @@ impl Peer {
         // A quiet peer does not always say that its last request was met, and one that needs more asks again.
         let has_lapsed = self.theirs.is_some_and(|(_, at)| now.since(at) > 4 * self.timers.timing.patience_us());
         let is_asked = self.is_asked && (!has_lapsed || self.need.is_some());
-        self.is_level() && !is_asked && !self.is_held() && !awaits_heartbeat && !self.editions.is_subscribed(now)
+        self.is_level() && !is_asked && !self.is_held() && !awaits_heartbeat
     }
 
     /// Follows a push to a wire that was level. The peer knows what was pushed, unless its advert said otherwise.
