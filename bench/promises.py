@@ -15,7 +15,7 @@ from collections import Counter
 from pathlib import Path
 
 from checker import doctor
-from checker.claims import CLAIMS, History
+from checker.claims import CLAIMS, History, converges
 from checker.clock import LIBRARY, keep_clocks_apart
 from checker.machine import Site
 from checker.record import Event, Recorder, load
@@ -41,7 +41,11 @@ def judge(events: list[Event]) -> bool:
     holds = True
     for claim in CLAIMS + REMOTE_CLAIMS * bool(history.of["remote"]):
         found = list(claim(history))
-        print(f"{'BROKEN' if found else 'holds '}  {claim.__name__}" + (f", {len(found)} times" if found else ""))
+        adoptions = history.of["adopted"] if claim is converges else []
+        verdict = "BROKEN" if found else "OPEN  " if adoptions else "holds "
+        print(f"{verdict}  {claim.__name__}" + (f", {len(found)} times" if found else ""))
+        for adopted in adoptions:
+            print(f"        {adopted['node']} needed `device adopt`; docs/known-issues.md has the open bug of two fast clocks")
         # One fault is read many times over, so the examples are spread out.
         for complaint, evidence in found[:: len(found) // 3 + 1]:
             print(f"        {complaint}: {evidence}")

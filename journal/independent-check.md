@@ -101,3 +101,47 @@ At 60 Mbit/s it was plain, urgent or superseded, or the gateway was killed, paus
 dropped large frames or lost 5%. Every truck had the revocation within 0.2 s of the end of `publish`, and the bundle within 16 s.
 
 The record does not show when the beam sent capsules or a fountain. No parser was fuzzed in this check.
+
+## The third check
+
+A model that wrote no product code made it. The earlier program was 3f2bd40, and the load average was up to 110, on 32 cores.
+
+### What the rewritten manual adds
+
+| Promise | Checked by |
+|---|---|
+| The exported log proves each publication | `audit_proves_decisions` |
+| `--max-age` fails on a stale class or a known revocation | `honest_max_age` |
+| The promises hold beside a fountain | `fountain_is_heard`, with 36 more classes |
+| Approvers, coverage, reloads, checks, OPA, TLS and proxies work as stated | not checked here |
+
+### The runs
+
+Each had `--duration 60`. Three commits to the crates followed cdb1eb8e, and no run is of those. Two rename things, and 2ea7c669 takes out a rule of radios.
+
+| Program | Seed | Options | Publications acknowledged | Healed in | Claims that did not hold |
+|---|---|---|---|---|---|
+| 5bc77695 | 11 | `--remote` | 260 | never | `converges`, `hooks_run` |
+| 5aa5e276 | 11 | `--remote` | 418 | 472 s | none |
+| cdb1eb8e | 21 | `--remote` | 301 | 386 s | `honest_max_age`, in 7 reads |
+| cdb1eb8e | 22 | `--remote --earlier` | 306 | 570 s | `honest_max_age`, in 1 read; `publications_stand`; `converges` needed `device adopt` for one truck |
+| cdb1eb8e | 23 | `--bucket` | 232 | 20 s | none |
+
+No run showed unsigned bytes, a version that went back, a lost bundle or too low an age.
+
+| Complaint | Cause | Outcome |
+|---|---|---|
+| A listener without its floor stayed empty for over 20 minutes | A beam gave heartbeats 0.5%, however many classes they listed. So did 3f2bd40. | Fixed in 5aa5e276 |
+| A truck with a small budget missed its revocation, in a script | A rejected revocation unlocked its reserve. | [Fixed](bugs/others-spend-a-trucks-budget.md) |
+| A truck needed `device adopt` | Its clock was two days fast, and the issuer's over a minute. | [Open](bugs/fast-clock-keeps-a-floorless-device-waiting.md) |
+| `--max-age` passed while the newest known version was a revocation | By reading, a device does not know that a version is urgent if only a heartbeat named it. It also forgets that when a new root drops the release. The first would be the claim's fault, and the second the product's. | Open. The eight reads were not sorted into the two. |
+| `publications_stand` | The checker cut the issuer's power at its upgrade, and did not count that. | The checker is mended. |
+| `atomic_and_durable`, with `--earlier` | The checker forgot a floor that was lost under 3f2bd40. | The checker is mended. With that order of faults forced, it had 64 complaints and has none. |
+
+### Other checks
+
+- All 16 fuzz targets ran for four minutes within 512 MB, before the fountain's table changed. Only `fountains` and `cookies` ran again afterwards. The one failure was an outdated check in `cookies`.
+  The slowest target made only 4,600 runs.
+- Issuers, devices and parcels of 5574b7b, 007dd0e, c62db97 and 3f2bd40 opened whole with 5bc77695. An issuer of 5574b7b could roll back to only its last two versions.
+- The commands of 3f2bd40's README and of its pages on the trial, keys and publishing ran with 5bc77695, and no flag is gone. Only the routine publication after a rebuild failed, which has an upgrade step.
+- Of 146 variants of six kinds of file, as editors and mail programs save them, none was misread.

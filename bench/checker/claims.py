@@ -336,10 +336,9 @@ def converges(history: History) -> Faults:
     # Only the open bug of two fast clocks may need the operator.
     for adopted in history.of["adopted"]:
         node, by = adopted["node"], adopted["t0"]
-        own_s, issuers_s = (
-            max((one["error_s"] for one in history.wrong_clocks(nodes, by)), default=0) for nodes in ((node,), ISSUERS)
-        )
-        if not (own_s > DAY_S and issuers_s > SKEW_S and history.suffered(node, LOSE_FLOOR, 0, by)):
+        fast_at = min((one["t0"] for one in history.wrong_clocks((node,), by) if one["error_s"] > DAY_S), default=math.inf)
+        was_issuer_fast = any(one["error_s"] > SKEW_S for one in history.wrong_clocks(ISSUERS, by))
+        if not (was_issuer_fast and history.suffered(node, LOSE_FLOOR, fast_at, by)):
             yield "a device waited until it was adopted", adopted
     # The end comes later than the limit, by as long as the later stages take.
     yield from (("not within ten minutes", settled) for settled in history.of["settled"] if settled["late"])
@@ -516,6 +515,8 @@ def publications_stand(history: History) -> Faults:
         }
         is_told_why = any(holds and words in publish["error"] for words, holds in causes.items())
         has_disk = not any(one["node"] == publish["node"] and one["name"] in ("full_disk", "power_cut") for one in during)
+        # Half of the upgrades begin with a power cut.
+        has_disk &= not ("Input/output error" in publish["error"] and any(one["name"] == "upgrade" for one in during))
         if publish["code"] == 1 and not is_told_why and has_disk:
             yield "refused with a sound disk", publish
         if publish["code"] == 0 and publish["replied_sha"] != publish["sha"]:
