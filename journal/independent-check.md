@@ -134,7 +134,7 @@ No run showed unsigned bytes, a version that went back, a lost bundle or too low
 | A listener without its floor stayed empty for over 20 minutes | A beam gave heartbeats 0.5%, however many classes they listed. So did 3f2bd40. | Fixed in 5aa5e276 |
 | A truck with a small budget missed its revocation, in a script | A rejected revocation unlocked its reserve. | [Fixed](bugs/others-spend-a-trucks-budget.md) |
 | A truck needed `device adopt` | Its clock was two days fast, and the issuer's over a minute. | [Open](bugs/fast-clock-keeps-a-floorless-device-waiting.md) |
-| `--max-age` passed while the newest known version was a revocation | By reading, a device does not know that a version is urgent if only a heartbeat named it. It also forgets that when a new root drops the release. The first would be the claim's fault, and the second the product's. | Open. The eight reads were not sorted into the two. |
+| `--max-age` passed while the newest known version was a revocation | A device forgets that a version is urgent when a new root drops its release. It also cannot know that if only a heartbeat named the version. | The first is [open](../docs/known-issues.md#a-wrong-answer), and explains seed 22's read. The other seven were not sorted. The claim now counts only revocations that status has named. |
 | `publications_stand` | The checker cut the issuer's power at its upgrade, and did not count that. | The checker is mended. |
 | `atomic_and_durable`, with `--earlier` | The checker forgot a floor that was lost under 3f2bd40. | The checker is mended. With that order of faults forced, it had 64 complaints and has none. |
 

@@ -316,11 +316,18 @@ def honest_age(history: History) -> Faults:
 
 
 def honest_max_age(history: History) -> Faults:
-    urgent = {(publish["cls"], publish["version"]) for publish in history.acked if is_urgent(publish)}
+    warnings = group((read for read in history.of["read"] if read.get("missing_urgent")), "node", "cls")
+
+    def knows_of_revocation(read: Event) -> bool:
+        """A heartbeat does not say which versions are urgent, so only one that status has named counts."""
+        earlier = (one for one in warnings[read["node"], read["cls"]] if one is read or one["t1"] < read["t0"])
+        stops = [one["t0"] for one in history.of["stopped"] if one["node"] == read["node"] and one["t0"] < read["t1"]]
+        return any(one["missing_urgent"] > read["version"] and max(stops, default=0) < one["t0"] for one in earlier)
+
     for read in (read for read in history.of["read"] if "max_age_s" in read):
         if not read["sha"] or read["confirmed_age_s"] is None or read["confirmed_age_s"] > read["max_age_s"]:
             yield "it passed without a lately confirmed bundle", read
-        elif read["newest"] > read["version"] and (read["cls"], read["newest"]) in urgent and not history.is_earlier_build(read):
+        elif knows_of_revocation(read):
             yield "it passed although a revocation was known", read
 
 

@@ -105,6 +105,7 @@ class Device(Machine):
         for cls, shown in status["classes"].items():
             if cls in self.classes or shown["version"]:
                 fields = {name: shown[name] for name in ("state", "version", "age_s", "confirmed_age_s")}
+                fields["missing_urgent"] = shown.get("missing_urgent_version")
                 if is_called_fresh:
                     fields["max_age_s"] = MAX_AGE_S
                 self.saw(via, cls, began, shown["sha256"], newest=shown["newest_version"], **fields)

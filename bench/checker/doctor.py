@@ -89,7 +89,8 @@ def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     yield claims.honest_age, "issue time", [release | {"issued": publish["t1"] + 1}]
     fresh = status | {"node": "new-c", "max_age_s": 30, "confirmed_age_s": 1}
     yield claims.honest_max_age, "lately confirmed", [fresh | {"confirmed_age_s": 31}]
-    yield claims.honest_max_age, "was known", [urgent, at(5, fresh | {"newest": urgent["version"]})]
+    warned = file | {"node": "new-c", "missing_urgent": urgent["version"]}
+    yield claims.honest_max_age, "was known", [at(4, warned), at(5, fresh)]
     yield (claims.converges, "not the newest", [at(1, newest | {"version": old["version"]})])
     yield claims.converges, "not the newest", [at(1, status | {"state": "fetching"})]
     yield (claims.converges, "ten minutes", [history.of["settled"][0] | {"late": ["sensor"]}])
