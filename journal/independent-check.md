@@ -104,7 +104,7 @@ The record does not show when the beam sent capsules or a fountain. No parser wa
 
 ## The third check
 
-A model that wrote no product code made it. The earlier program was 3f2bd40, and the load average was up to 110, on 32 cores.
+A model that wrote no product code made it. The earlier program was 3f2bd40, and the load average was up to 650, on 32 cores.
 
 ### What the rewritten manual adds
 
@@ -117,7 +117,7 @@ A model that wrote no product code made it. The earlier program was 3f2bd40, and
 
 ### The runs
 
-Each had `--duration 60`. Three commits to the crates followed cdb1eb8e, and no run is of those. Two rename things, and 2ea7c669 takes out a rule of radios.
+Each had `--duration 60`. The last three are of the final code. They did not meet the two open bugs below, which that code still has.
 
 | Program | Seed | Options | Publications acknowledged | Healed in | Claims that did not hold |
 |---|---|---|---|---|---|
@@ -126,6 +126,9 @@ Each had `--duration 60`. Three commits to the crates followed cdb1eb8e, and no 
 | cdb1eb8e | 21 | `--remote` | 301 | 386 s | `honest_max_age`, in 7 reads |
 | cdb1eb8e | 22 | `--remote --earlier` | 306 | 570 s | `honest_max_age`, in 1 read; `publications_stand`; `converges` needed `device adopt` for one truck |
 | cdb1eb8e | 23 | `--bucket` | 232 | 20 s | none |
+| 69b91795 | 31 | `--remote` | 350 | 167 s | none |
+| 69b91795 | 32 | `--remote --earlier` | 325 | 192 s | none |
+| 69b91795 | 33 | `--bucket` | 241 | 88 s | none |
 
 No run showed unsigned bytes, a version that went back, a lost bundle or too low an age.
 
@@ -140,7 +143,7 @@ No run showed unsigned bytes, a version that went back, a lost bundle or too low
 
 ### Other checks
 
-- All 16 fuzz targets ran for four minutes within 512 MB, before the fountain's table changed. Only `fountains` and `cookies` ran again afterwards. The one failure was an outdated check in `cookies`.
+- All 16 fuzz targets ran for four minutes within 512 MB, before the fountain's table changed. `frames`, `fountains` and `capsules` ran again on the final code. The one failure was an outdated check in `cookies`.
   The slowest target made only 4,600 runs.
 - Issuers, devices and parcels of 5574b7b, 007dd0e, c62db97 and 3f2bd40 opened whole with 5bc77695. An issuer of 5574b7b could roll back to only its last two versions.
 - The commands of 3f2bd40's README and of its pages on the trial, keys and publishing ran with 5bc77695, and no flag is gone. Only the routine publication after a rebuild failed, which has an upgrade step.
