@@ -148,3 +148,5 @@ No run showed unsigned bytes, a version that went back, a lost bundle or too low
 - Issuers, devices and parcels of 5574b7b, 007dd0e, c62db97 and 3f2bd40 opened whole with 5bc77695. An issuer of 5574b7b could roll back to only its last two versions.
 - The commands of 3f2bd40's README and of its pages on the trial, keys and publishing ran with 5bc77695, and no flag is gone. Only the routine publication after a rebuild failed, which has an upgrade step.
 - Of 146 variants of six kinds of file, as editors and mail programs save them, none was misread.
+
+A device now remembers the urgent version of a release that a new root displaces, so `rotation_hides_known_revocation_from_max_age` holds. It does not save that, so a later restart may forget it.

@@ -114,7 +114,7 @@ impl Catalog {
             if is_upheld && class.would_take(release.version, release.urgent, || false) {
                 class.take(release.clone(), now);
             } else if !is_upheld && release.version > class.newest_version() {
-                class.rumoured = Some(release.version);
+                (class.rumoured, class.dropped_urgent) = (Some(release.version), Some(release.urgent));
             }
             class.note_displaced(&release);
             class.history.remember(release);
@@ -141,8 +141,9 @@ impl Catalog {
         (self.delegates, self.descriptions, self.awaited) = Default::default();
         for (id, class) in &mut self.classes {
             let listed = self.heartbeat.as_ref().and_then(|heartbeat| heartbeat.version_of(*id));
-            let dropped = class.newest.take_if(|newest| !self.trust.upholds(newest)).map(|newest| newest.version);
-            class.rumoured = class.rumoured.max(listed).max(dropped);
+            let dropped = class.newest.take_if(|newest| !self.trust.upholds(newest));
+            class.rumoured = class.rumoured.max(listed).max(dropped.as_ref().map(|newest| newest.version));
+            class.dropped_urgent = class.dropped_urgent.max(dropped.map(|newest| newest.urgent));
             class.in_between.extract(|release| !self.trust.upholds(release));
             if class.newest.is_none() {
                 let highest = class.in_between.releases().map(|release| release.version).max();

@@ -29,6 +29,8 @@ pub struct Class {
     /// The highest version that was known when a root ended its keys, until the new keys speak of the class. It is never
     /// fetched, and shows only that the active version may not be the newest.
     pub rumoured: Option<Version>,
+    /// The urgent version of a release that a new root displaced. Status reports it until the next release comes.
+    pub dropped_urgent: Option<Version>,
     pub active: Option<Release>,
     /// The highest release that the newest root upholds.
     pub newest: Option<Release>,
@@ -100,6 +102,7 @@ impl Class {
             bounds: Vec::new(),
             vouched: None,
             rumoured: None,
+            dropped_urgent: None,
             active: None,
             newest: None,
             in_between: InBetween::new(takes),
@@ -325,7 +328,7 @@ impl Class {
             self.same_date = Some((release.version, now));
         }
         self.dates.hear(release.issued, now);
-        self.rumoured = None;
+        (self.rumoured, self.dropped_urgent) = (None, None);
         if release.version < self.newest_version() {
             self.in_between.add(release, now);
         } else if let Some(old) = self.newest.replace(release) {

@@ -302,7 +302,12 @@ impl Sources<'_> {
             age_s,
             confirmed_age_s: confirmed_s.into_iter().chain(age_s).reduce(f64::min),
             newest_version: (newest != Version::NONE).then_some(newest),
-            missing_urgent_version: class.targets().map(|it| it.urgent).max().filter(|it| class.lacks_urgent(*it)),
+            missing_urgent_version: class
+                .targets()
+                .map(|it| it.urgent)
+                .chain(class.dropped_urgent.filter(|_| class.takes && newest > class.active_version()))
+                .max()
+                .filter(|it| class.lacks_urgent(*it)),
             opa: class.active.iter().chain(&class.bounds).find_map(|release| release.opa.clone()),
             progress: target.map(|target| {
                 let library = Library::of(class, &self.payloads.holdings);
