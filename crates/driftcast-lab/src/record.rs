@@ -13,6 +13,8 @@ use crate::scenario::Action;
 
 /// The record's name in a run's output folder.
 pub const RECORD_FILE: &str = "events.jsonl";
+/// The name in that folder of the scenario to score the record by, where the run departed from the one that was given.
+pub const AS_RUN_FILE: &str = "as-run.toml";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Event {

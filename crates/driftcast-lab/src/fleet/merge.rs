@@ -13,10 +13,9 @@ use super::log::{self, Life, Line, Run};
 use super::outage::Outages;
 use super::placement::{HostId, Placement};
 use super::{as_run, fingerprint};
-use crate::record::{self, Event, EventKind, RECORD_FILE, Totals};
+use crate::record::{self, AS_RUN_FILE, Event, EventKind, RECORD_FILE, Totals};
 use crate::scenario::{Action, Scenario, seconds};
 
-pub const AS_RUN_FILE: &str = "as-run.toml";
 const AS_RUN_CONTACTS_FILE: &str = "as-run-contacts.csv";
 pub const HOSTS_REPORT_FILE: &str = "hosts.json";
 
@@ -75,10 +74,7 @@ fn read_hosts(scenario: &Scenario, out: &Path) -> Result<(Run, Vec<Vec<Life>>)> 
 
 fn write_as_run(args: &Args, scenario: &Scenario, placement: &Placement, outages: &Outages) -> Result<PathBuf> {
     let mut spec = as_run::spec(scenario, placement, outages);
-    let source = std::path::absolute(&args.scenario)?;
-    for file in spec.bundles.iter_mut().map(|bundle| &mut bundle.file).chain([&mut spec.contacts]) {
-        *file = source.with_file_name(&file).to_str().context("the scenario's path is not UTF-8")?.to_owned();
-    }
+    spec.make_paths_absolute(&args.scenario)?;
     if !outages.splits.is_empty() {
         spec.contacts = AS_RUN_CONTACTS_FILE.to_owned();
         let path = args.out.join(AS_RUN_CONTACTS_FILE);
@@ -86,7 +82,7 @@ fn write_as_run(args: &Args, scenario: &Scenario, placement: &Placement, outages
         as_run::write_contacts(scenario, placement, &outages.splits, file)?;
     }
     let path = args.out.join(AS_RUN_FILE);
-    fs::write(&path, toml::to_string(&spec)?).with_context(|| format!("cannot write {}", path.display()))?;
+    spec.write(&path)?;
     Ok(path)
 }
 

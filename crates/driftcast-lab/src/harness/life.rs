@@ -133,15 +133,19 @@ impl Device {
     /// Records the final status and the totals.
     pub fn end(&mut self, now_us: u64) {
         self.record_status(now_us);
-        self.record(now_us, EventKind::Totals(Box::new(self.totals())));
+        self.record(now_us, EventKind::Totals(Box::new(self.totals_until(now_us))));
     }
 
     /// Over all starts so far.
     pub fn totals(&self) -> Totals {
+        self.totals_until(self.setup.scenario.duration_us)
+    }
+
+    fn totals_until(&self, end_us: u64) -> Totals {
         let mut totals = self.tally.totals(&self.setup.scenario, &self.ports);
         totals.peak_stored_bytes = self.home.drive.peak_bytes();
         totals.add(&self.node_totals());
-        let end = self.clocks.now(self.setup.scenario.duration_us);
+        let end = self.clocks.now(end_us);
         let coverage = self.program.as_ref().and_then(|program| program.node.coverage(end, &Default::default()));
         totals.extra.extend(coverage.map(|coverage| ("coverage".to_owned(), serde_json::json!(coverage))));
         totals

@@ -150,7 +150,7 @@ impl Scenario {
             copy.persist(&path)?;
         }
         let path = folder.join("scenario.toml");
-        fs::write(&path, toml::to_string(&self.spec)?).with_context(|| format!("cannot write {}", path.display()))?;
+        self.spec.write(&path)?;
         Ok(path)
     }
 

@@ -1,7 +1,9 @@
 //! `scenario.toml` as it is written: unchecked, and as easy to build or save as to read.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 
+use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
 use super::link::Access;
@@ -32,6 +34,21 @@ pub struct Spec {
     /// Read only by the real fleet.
     #[serde(default, skip_serializing_if = "FleetSpec::is_empty")]
     pub fleet: FleetSpec,
+}
+
+impl Spec {
+    /// Lets the file be written to another folder than that of `source`, which it was read from.
+    pub fn make_paths_absolute(&mut self, source: &Path) -> Result<()> {
+        let source = std::path::absolute(source)?;
+        for file in self.bundles.iter_mut().map(|bundle| &mut bundle.file).chain([&mut self.contacts]) {
+            *file = source.with_file_name(&file).to_str().context("the scenario's path is not UTF-8")?.to_owned();
+        }
+        Ok(())
+    }
+
+    pub fn write(&self, path: &Path) -> Result<()> {
+        std::fs::write(path, toml::to_string(self)?).with_context(|| format!("cannot write {}", path.display()))
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

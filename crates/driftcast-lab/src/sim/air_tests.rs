@@ -64,7 +64,7 @@ devices = [{ kind = "truck", prefix = "t", count = 30 }]"#;
         let probe = Probe { name: scenario.roster.name(id).to_owned(), gap_us, send_at_us, heard: Vec::new() };
         Box::new(probe) as Box<dyn Station>
     });
-    carry(&scenario, &schedule, probes.collect(), options, &|_| false, &mut |_| {}).unwrap()
+    carry(&scenario, &schedule, probes.collect(), options, &|_| false, &mut |_| {}).unwrap().0
 }
 
 fn flat_out(rows: &str, talkers: &str) -> Vec<Event> {

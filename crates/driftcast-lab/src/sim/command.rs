@@ -11,8 +11,8 @@ use anyhow::{Context, Result};
 
 use super::fuse::Crashes;
 use super::{Options, run_despite_crashes};
-use crate::record::{self, RECORD_FILE};
-use crate::scenario::{Scenario, micros, seconds};
+use crate::record::{self, AS_RUN_FILE, RECORD_FILE};
+use crate::scenario::{Scenario, Spec, micros, seconds};
 use crate::score;
 
 #[derive(clap::Args)]
@@ -34,6 +34,10 @@ pub struct Args {
     /// Skip to the end once every device has all its bundles. The scores are the same, but not the bytes sent.
     #[arg(long)]
     stop_early: bool,
+    /// After this many seconds of real time, finish the work that is planned (at most 27 simulated minutes) and end the run.
+    /// The record is then scored by as-run.toml, which is written beside it.
+    #[arg(long, value_name = "SECONDS")]
+    stop_after: Option<u32>,
     /// Share nothing between devices. This is far slower, and gives the same record.
     #[arg(long)]
     no_shortcuts: bool,
@@ -56,9 +60,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
         threads,
         stops_early: args.stop_early,
         counts_beacons: !args.every_beacon,
+        deadline: args.stop_after.map(|seconds| began + Duration::from_secs(seconds.into())),
         shortcuts: !args.no_shortcuts,
         window_us: micros(args.window_s).context("--window-s")?,
-        trace: args.trace.map(|name| scenario.roster.id(&name)).transpose().context("--trace")?,
+        trace: args.trace.as_ref().map(|name| scenario.roster.id(name)).transpose().context("--trace")?,
     };
     std::fs::create_dir_all(&args.out).with_context(|| format!("cannot create {}", args.out.display()))?;
     rayon::ThreadPoolBuilder::new().num_threads(threads).build_global()?;
@@ -70,12 +75,25 @@ pub fn run(args: Args) -> Result<ExitCode> {
     progress.clear();
     let (run, path) = (outcome?, args.out.join(RECORD_FILE));
     record::write(&path, &run.events)?;
-    let (devices, simulated) = (scenario.roster.count() - 1, clock(seconds(scenario.duration_us)));
+    let (devices, simulated) = (scenario.roster.count() - 1, clock(seconds(run.end_us)));
     let took_s = began.elapsed().as_secs_f64();
     println!("Simulated {devices} devices for {simulated} in {took_s:.1} s. The record is {}", path.display());
-    crashes.check()?;
+    let end_us = run.end_us;
     drop(run);
+    let scenario =
+        if end_us < scenario.duration_us { Arc::new(cut_short(&scenario, end_us, &args)?) } else { scenario };
+    crashes.check()?;
     if args.no_score { Ok(ExitCode::SUCCESS) } else { score::print(&scenario, &path) }
+}
+
+/// Writes the part of the scenario that ran.
+fn cut_short(scenario: &Scenario, end_us: u64, args: &Args) -> Result<Scenario> {
+    let mut spec = Spec { duration_s: seconds(end_us), ..scenario.spec.clone() };
+    spec.make_paths_absolute(&args.scenario)?;
+    let path = args.out.join(AS_RUN_FILE);
+    spec.write(&path)?;
+    println!("The time was up, so score the record by {}", path.display());
+    Scenario::load(&path)
 }
 
 struct Progress {

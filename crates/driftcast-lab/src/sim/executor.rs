@@ -195,7 +195,7 @@ impl Board {
         &mut self.open[number - self.closed]
     }
 
-    fn add(&mut self, Window { from_us, until_us, parties }: Window) {
+    fn add(&mut self, Window { from_us, until_us, parties, .. }: Window) {
         let number = self.closed + self.open.len();
         self.open.push_back(OpenWindow {
             from_us,

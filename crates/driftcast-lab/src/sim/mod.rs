@@ -23,6 +23,7 @@ mod rig;
 mod station;
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::{Context, Result};
 use driftcast_core::lab::{Memo, NoMemo};
@@ -43,7 +44,7 @@ use crate::schedule::Schedule;
 
 const MEMO_BUDGET_BYTES: usize = 2_000_000_000;
 
-/// How to run. Only `stops_early` and `counts_beacons` change the record.
+/// How to run. Only `stops_early`, `counts_beacons` and `deadline` change the record.
 #[derive(Clone, Debug)]
 pub struct Options {
     pub threads: usize,
@@ -57,6 +58,8 @@ pub struct Options {
     pub stops_early: bool,
     /// Whether most of the beacons that nobody can hear are only counted. Devices then draw other random numbers.
     pub counts_beacons: bool,
+    /// After this moment no new lap is planned, and the run ends with the laps that were.
+    pub deadline: Option<Instant>,
 }
 
 impl Default for Options {
@@ -68,6 +71,7 @@ impl Default for Options {
             trace: None,
             stops_early: false,
             counts_beacons: true,
+            deadline: None,
         }
     }
 }
@@ -78,6 +82,8 @@ pub struct Run {
     pub events: Vec<Event>,
     /// By device number.
     pub disks: Vec<FakeDisk>,
+    /// The scenario's duration, or less if the deadline passed.
+    pub end_us: u64,
 }
 
 /// Runs a scenario and returns its record. It fails if a device cannot start, sends too large a frame or panics.
@@ -123,5 +129,6 @@ fn run_despite_crashes(
     let stations = ids.par_iter().zip(&disks).map(station).collect::<Result<_>>()?;
     progress(0);
     let is_over = |at_us| options.stops_early && setup.goal.is_reached_before(at_us);
-    Ok(Run { events: air::carry(&scenario, &schedule, stations, options, &is_over, progress)?, disks })
+    let (events, end_us) = air::carry(&scenario, &schedule, stations, options, &is_over, progress)?;
+    Ok(Run { events, disks, end_us })
 }

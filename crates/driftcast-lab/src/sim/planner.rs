@@ -9,9 +9,14 @@ use crate::link::Link;
 use crate::scenario::{ChannelId, DeviceId, Scenario};
 use crate::schedule::{Schedule, Stay};
 
+/// No device runs past a multiple of this many windows by itself, so that a run can end there.
+const LAP_WINDOWS: u64 = 60;
+
 pub struct Window {
     pub from_us: u64,
     pub until_us: u64,
+    /// Whether no device has run beyond `from_us` in an earlier window.
+    pub begins_lap: bool,
     /// The first holds the issuer.
     pub parties: Vec<Group>,
 }
@@ -24,7 +29,7 @@ pub struct Group {
     pub follows_issuer: bool,
     /// About how many frames its members take in for each that one of them sends.
     pub weight: u32,
-    /// The end of the window. A device that is alone runs on to the window of its next stay, so nobody waits for that.
+    /// The end of the window. A device that is alone runs on to the window of its next stay or lap, so nobody waits for that.
     pub until_us: u64,
 }
 
@@ -47,7 +52,6 @@ impl<'a> Planner<'a> {
     pub fn new(scenario: &'a Scenario, schedule: &'a Schedule, window_us: u64) -> Self {
         let first_stays = schedule.itineraries.iter().filter_map(|itinerary| itinerary.stays.first());
         let upcoming = first_stays.map(|stay| Reverse((stay.start_us, stay.device, 0))).collect();
-        let parents: Vec<_> = scenario.roster.ids().collect();
         Self {
             scenario,
             schedule,
@@ -55,8 +59,8 @@ impl<'a> Planner<'a> {
             now_us: 0,
             upcoming,
             present: Vec::new(),
-            waiting: parents.clone(),
-            parents,
+            waiting: Vec::new(),
+            parents: scenario.roster.ids().collect(),
         }
     }
 
@@ -92,8 +96,13 @@ impl<'a> Planner<'a> {
     fn alone(&self, device: DeviceId, until_us: u64) -> Group {
         let stays = &self.schedule.of(device).stays;
         let next = stays.get(stays.partition_point(|stay| stay.start_us < until_us));
-        let until_us = next.map_or(self.scenario.duration_us, |stay| stay.start_us - stay.start_us % self.window_us);
+        let free_us = next.map_or(self.scenario.duration_us, |stay| stay.start_us - stay.start_us % self.window_us);
+        let until_us = free_us.min(until_us.next_multiple_of(self.lap_us()));
         Group { members: vec![device], follows_issuer: false, weight: 0, until_us }
+    }
+
+    fn lap_us(&self) -> u64 {
+        self.window_us.saturating_mul(LAP_WINDOWS)
     }
 
     /// The sum of the ratios of the floods that a device must bear.
@@ -115,6 +124,10 @@ impl Iterator for Planner<'_> {
         let until_us = from_us.saturating_add(self.window_us).min(self.scenario.duration_us);
         self.now_us = until_us;
         self.gather_stays(from_us, until_us);
+        let begins_lap = from_us.is_multiple_of(self.lap_us());
+        if begins_lap {
+            self.waiting = self.scenario.roster.ids().collect();
+        }
 
         self.join_channels();
         let stays = self.present.iter().map(|(stay, link)| (stay.device, is_beam(link)));
@@ -140,7 +153,7 @@ impl Iterator for Planner<'_> {
         let gone = self.waiting.iter().filter(|device| present.binary_search(device).is_err());
         parties.extend(gone.map(|&device| self.alone(device, until_us)));
         self.waiting = present;
-        Some(Window { from_us, until_us, parties })
+        Some(Window { from_us, until_us, begins_lap, parties })
     }
 }
 

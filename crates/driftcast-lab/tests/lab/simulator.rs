@@ -1,5 +1,7 @@
 //! What the simulator itself promises: a record that depends on the scenario alone, and faults that really happen.
 
+use std::process::Command;
+
 use bytes::Bytes;
 use driftcast_lab::link::Access;
 use driftcast_lab::record::{Event, EventKind};
@@ -271,4 +273,23 @@ fn a_wire_keeps_to_its_budget_and_a_revocation_still_crosses_it() {
     let scores = score::judge(&story.scenario, story.events().iter().cloned().map(Ok)).unwrap().scores;
     let daily = scores.daily_bytes["v2v"];
     assert!((300_000..=1_000_000).contains(&(daily.most_sent + daily.most_received)), "{daily}");
+}
+
+#[test]
+fn a_run_whose_time_is_up_leaves_the_record_of_a_shorter_scenario() {
+    let folder = tempfile::tempdir().unwrap();
+    eventful().scenario().save(folder.path()).unwrap();
+    let record_of = |scenario: &str, out: &str, more: &[&str]| {
+        let mut lab = Command::new(env!("CARGO_BIN_EXE_driftcast-lab"));
+        lab.current_dir(&folder).args(["sim", scenario, "--out", out, "--threads", "2", "--every-beacon"]);
+        let output = lab.args(more).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        assert!(String::from_utf8_lossy(&output.stdout).contains("for 0:05:00 in"), "{output:?}");
+        std::fs::read_to_string(folder.path().join(out).join("events.jsonl")).unwrap()
+    };
+    let cut = record_of("scenario.toml", "cut", &["--stop-after", "0"]);
+    let short = record_of("cut/as-run.toml", "short", &[]);
+    assert!(cut.contains("activated"));
+    assert_eq!(cut.lines().zip(short.lines()).find(|(a, b)| a != b), None);
+    assert_eq!(cut.len(), short.len());
 }
