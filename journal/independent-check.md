@@ -137,7 +137,7 @@ No run showed unsigned bytes, a version that went back, a lost bundle or too low
 | A listener without its floor stayed empty for over 20 minutes | A beam gave heartbeats 0.5%, however many classes they listed. So did 3f2bd40. | Fixed in 5aa5e276 |
 | A truck with a small budget missed its revocation, in a script | A rejected revocation unlocked its reserve. | [Fixed](bugs/others-spend-a-trucks-budget.md) |
 | A truck needed `device adopt` | Its clock was two days fast, and the issuer's over a minute. | [Open](bugs/fast-clock-keeps-a-floorless-device-waiting.md) |
-| `--max-age` passed while the newest known version was a revocation | A device forgets that a version is urgent when a new root drops its release. It also cannot know that if only a heartbeat named the version. | The first is [open](../docs/known-issues.md#a-wrong-answer), and explains seed 22's read. The other seven were not sorted. The claim now counts only revocations that status has named. |
+| `--max-age` passed while the newest known version was a revocation | A device forgets that a version is urgent when a new root drops its release. It also cannot know that if only a heartbeat named the version. | The first is [fixed](bugs/known-revocation-forgotten.md), and explains seed 22's read. The other seven were not sorted. The claim now counts only revocations that status has named. |
 | `publications_stand` | The checker cut the issuer's power at its upgrade, and did not count that. | The checker is mended. |
 | `atomic_and_durable`, with `--earlier` | The checker forgot a floor that was lost under 3f2bd40. | The checker is mended. With that order of faults forced, it had 64 complaints and has none. |
 
@@ -148,5 +148,3 @@ No run showed unsigned bytes, a version that went back, a lost bundle or too low
 - Issuers, devices and parcels of 5574b7b, 007dd0e, c62db97 and 3f2bd40 opened whole with 5bc77695. An issuer of 5574b7b could roll back to only its last two versions.
 - The commands of 3f2bd40's README and of its pages on the trial, keys and publishing ran with 5bc77695, and no flag is gone. Only the routine publication after a rebuild failed, which has an upgrade step.
 - Of 146 variants of six kinds of file, as editors and mail programs save them, none was misread.
-
-A device now remembers the urgent version of a release that a new root displaces, so `rotation_hides_known_revocation_from_max_age` holds. It does not save that, so a later restart may forget it.

@@ -114,8 +114,9 @@ impl Catalog {
             if is_upheld && class.would_take(release.version, release.urgent, || false) {
                 class.take(release.clone(), now);
             } else if !is_upheld && release.version > class.newest_version() {
-                (class.rumoured, class.dropped_urgent) = (Some(release.version), Some(release.urgent));
+                class.rumoured = Some(release.version);
             }
+            class.note_revocation(&release);
             class.note_displaced(&release);
             class.history.remember(release);
         }
@@ -141,9 +142,8 @@ impl Catalog {
         (self.delegates, self.descriptions, self.awaited) = Default::default();
         for (id, class) in &mut self.classes {
             let listed = self.heartbeat.as_ref().and_then(|heartbeat| heartbeat.version_of(*id));
-            let dropped = class.newest.take_if(|newest| !self.trust.upholds(newest));
-            class.rumoured = class.rumoured.max(listed).max(dropped.as_ref().map(|newest| newest.version));
-            class.dropped_urgent = class.dropped_urgent.max(dropped.map(|newest| newest.urgent));
+            let dropped = class.newest.take_if(|newest| !self.trust.upholds(newest)).map(|newest| newest.version);
+            class.rumoured = class.rumoured.max(listed).max(dropped);
             class.in_between.extract(|release| !self.trust.upholds(release));
             if class.newest.is_none() {
                 let highest = class.in_between.releases().map(|release| release.version).max();
@@ -164,6 +164,7 @@ impl Catalog {
             class.confirmed.take_if(|(_, time)| *time > heartbeat.time);
             // Of two bundles with one version, a device that has activated neither takes the one that the issuer names.
             let is_disputed = |release: &Release| heartbeat.listing(*id).is_some_and(|listed| listed.disputes(release));
+            class.revocations.make_way(is_disputed);
             if class.newest.take_if(|newest| is_disputed(newest) && class.floor != Some(newest.version)).is_some() {
                 class.newest = class.active.clone().filter(|active| self.trust.upholds(active));
                 has_displaced = true;
@@ -281,9 +282,13 @@ impl Catalog {
         self.digest = hash::cut(&[&encoding::encode(&self.inventory().collect::<Vec<_>>())]);
         let Some(heartbeat) = &self.heartbeat else { return };
         for (id, class) in &mut self.classes {
-            if heartbeat.listing(*id).zip(class.active.as_ref()).is_some_and(|(listing, active)| listing.names(active))
-            {
-                class.confirmed = Some((class.active_version(), heartbeat.time));
+            match heartbeat.listing(*id) {
+                Some(listing) if class.active.iter().any(|active| listing.names(active)) => {
+                    class.confirmed = Some((class.active_version(), heartbeat.time));
+                }
+                Some(_) => {}
+                // A thief may have made the class up or revived it, and then no release will ever come.
+                None => class.forget_if_unused(&self.trust),
             }
         }
     }

@@ -1,9 +1,11 @@
 //! One class as a node knows it, and the rules for which of its releases the node would take next.
 
 mod in_between;
+mod revocations;
 
 use self::in_between::InBetween;
 pub use self::in_between::{Prospect, STUCK_US};
+use self::revocations::Revocations;
 use super::Config;
 use super::carried::Carried;
 use super::dates::Dates;
@@ -29,8 +31,7 @@ pub struct Class {
     /// The highest version that was known when a root ended its keys, until the new keys speak of the class. It is never
     /// fetched, and shows only that the active version may not be the newest.
     pub rumoured: Option<Version>,
-    /// The urgent version of a release that a new root displaced. Status reports it until the next release comes.
-    pub dropped_urgent: Option<Version>,
+    pub revocations: Revocations,
     pub active: Option<Release>,
     /// The highest release that the newest root upholds.
     pub newest: Option<Release>,
@@ -102,7 +103,7 @@ impl Class {
             bounds: Vec::new(),
             vouched: None,
             rumoured: None,
-            dropped_urgent: None,
+            revocations: Revocations::default(),
             active: None,
             newest: None,
             in_between: InBetween::new(takes),
@@ -124,6 +125,8 @@ impl Class {
         let Self { takes, carried, in_between, .. } = Self::new(self.name.clone(), config);
         if takes != self.takes {
             (self.takes, self.carried, self.in_between) = (takes, carried, in_between);
+            self.revocations = Revocations::default();
+            self.newest.clone().inspect(|newest| self.note_revocation(newest));
         }
     }
 
@@ -223,6 +226,12 @@ impl Class {
         self.releases().chain(self.in_between.others()).chain(self.history.releases()).chain(&self.displaced)
     }
 
+    /// [`Self::known_releases`], and then the ones that are kept only to show that a revocation is missing.
+    pub fn stored_releases(&self) -> impl Iterator<Item = &Release> {
+        let is_other = |witness: &&Release| self.known_releases().all(|known| known.version != witness.version);
+        self.known_releases().chain(self.revocations.witnesses().filter(is_other))
+    }
+
     /// The earliest release that is held of those with the newest's urgent version, unless that is the newest itself.
     pub fn shortcut(&self) -> Option<&Release> {
         let version = self.shortcut?;
@@ -256,6 +265,7 @@ impl Class {
         if self.newest.as_ref().is_some_and(|newest| newest.retires) {
             self.history = History::default();
         }
+        self.active.iter().for_each(|active| self.revocations.settle(active.decision()));
         self.history.follow(self.releases().chain(self.in_between.others()).cloned().collect(), self.newest.as_ref());
         let is_held = held_in(holdings);
         let given = self.history.releases().filter(|it| trust.upholds(it) && it.payloads().any(is_held));
@@ -278,6 +288,31 @@ impl Class {
     pub fn lacks_urgent(&self, urgent: Version) -> bool {
         let active = self.takes.then(|| self.active.as_ref().map_or(Version::NONE, |active| active.decision()));
         active.or(self.carried.map(|carried| carried.decision)).is_some_and(|had| urgent > had)
+    }
+
+    /// The highest urgent version that the device has heard of, unless the active decision is as late. A release that
+    /// only repeats an earlier decision does not end that, since its signer may never have heard of the revocation.
+    pub fn missing_urgent(&self) -> Option<Version> {
+        self.targets().map(|it| it.urgent).chain(self.revocations.highest()).max().filter(|it| self.lacks_urgent(*it))
+    }
+
+    /// Remembers the urgent version of `release`, unless it only signs again what the device has already gone past.
+    pub fn note_revocation(&mut self, release: &Release) {
+        let is_passed = self.bounds.iter().any(|bound| bound.place().succeeds(&release.place()));
+        if self.takes && self.lacks_urgent(release.urgent) && !is_passed {
+            self.revocations.hear(release);
+        }
+    }
+
+    /// Forgets what replaced keys have said of the class, if the device has no bundle of it and none to fetch. A delegate
+    /// may still have an earlier release that counts, so its class's revocations stay.
+    pub fn forget_if_unused(&mut self, trust: &Trust) {
+        if self.takes && self.shown().is_none() && self.targets().next().is_none() {
+            self.rumoured = None;
+            if !trust.root().release_keys.iter().any(|key| key.delegates(&self.name)) {
+                self.revocations = Revocations::default();
+            }
+        }
     }
 
     /// Raises [`Self::carried`] to what is held.
@@ -328,7 +363,8 @@ impl Class {
             self.same_date = Some((release.version, now));
         }
         self.dates.hear(release.issued, now);
-        (self.rumoured, self.dropped_urgent) = (None, None);
+        self.rumoured = None;
+        self.note_revocation(&release);
         if release.version < self.newest_version() {
             self.in_between.add(release, now);
         } else if let Some(old) = self.newest.replace(release) {

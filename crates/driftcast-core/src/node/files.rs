@@ -69,7 +69,7 @@ impl Files {
 
     /// Brings the stored releases into line with the catalog.
     pub fn save_releases(&mut self, now: Uptime, catalog: &Catalog, agenda: &mut Agenda) {
-        let releases = catalog.classes.values().flat_map(Class::known_releases);
+        let releases = catalog.classes.values().flat_map(Class::stored_releases);
         let kept: BTreeMap<_, _> = releases.map(|release| (Key::of_release(release), release)).collect();
         let is_waiting_to_retry = agenda.timers.get(Timer::Retry).is_some_and(|at| at > now);
         if std::mem::take(&mut self.are_releases_lost) {

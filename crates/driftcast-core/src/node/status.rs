@@ -97,7 +97,8 @@ pub struct ClassStatus {
     pub confirmed_age_s: Option<f64>,
     /// The newest version that a release or a heartbeat has named.
     pub newest_version: Option<Version>,
-    /// The newest urgent version that a release has named, if the active version does not include it.
+    /// The newest urgent version that a release has named, if the active version does not include it. It outlasts that
+    /// release, as when a new root ends its key.
     #[serde(default)]
     pub missing_urgent_version: Option<Version>,
     /// What the release of [`Self::version`] or [`Self::removed_version`] says for Open Policy Agent.
@@ -180,11 +181,9 @@ impl Sources<'_> {
         let mut clock = self.clock;
         clock.observe(now);
         let ages = Ages { clock, time_ms: clock.time_ms(millis(now.uptime)) };
-        let classes = self
-            .catalog
-            .classes
-            .values()
-            .filter(|class| class.takes || class.floor.is_some() || class.releases().next().is_some());
+        let is_shown =
+            |class: &&Class| self.is_expected(class) || class.floor.is_some() || class.releases().next().is_some();
+        let classes = self.catalog.classes.values().filter(is_shown);
         let heartbeat = self.catalog.heartbeat.as_ref();
         Status {
             fleet: self.catalog.trust.fleet().to_string(),
@@ -200,6 +199,12 @@ impl Sources<'_> {
             storage_trouble: self.files.trouble.clone(),
             needs_upgrade: self.catalog.unreadable.as_ref().map(ToString::to_string),
         }
+    }
+
+    /// Whether a bundle of the class should come. On a device that takes every class, the name alone may be a thief's.
+    fn is_expected(&self, class: &Class) -> bool {
+        let is_listed = self.catalog.heartbeat.iter().all(|heartbeat| heartbeat.listing(class.name.id()).is_some());
+        class.takes && (self.config.classes.is_some() || is_listed || !class.bounds.is_empty())
     }
 
     /// Why the device keeps its bundle, although the issuer has signed another as the newest.
@@ -302,12 +307,7 @@ impl Sources<'_> {
             age_s,
             confirmed_age_s: confirmed_s.into_iter().chain(age_s).reduce(f64::min),
             newest_version: (newest != Version::NONE).then_some(newest),
-            missing_urgent_version: class
-                .targets()
-                .map(|it| it.urgent)
-                .chain(class.dropped_urgent.filter(|_| class.takes && newest > class.active_version()))
-                .max()
-                .filter(|it| class.lacks_urgent(*it)),
+            missing_urgent_version: class.missing_urgent(),
             opa: class.active.iter().chain(&class.bounds).find_map(|release| release.opa.clone()),
             progress: target.map(|target| {
                 let library = Library::of(class, &self.payloads.holdings);

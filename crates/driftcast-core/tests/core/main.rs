@@ -20,6 +20,7 @@ mod liars;
 mod locked_reserve;
 mod memory;
 mod mere_relays;
+mod missing_revocations;
 mod radios;
 mod relaying;
 mod reloads;

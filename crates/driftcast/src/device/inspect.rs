@@ -37,11 +37,17 @@ pub fn report(place: &Place) -> Result<Report> {
             continue;
         }
         if on_disk.version != claimed.version {
+            // The daemon may have been unable to save a revocation's release.
+            let unsaved = claimed.missing_urgent_version.filter(|urgent| Some(*urgent) > on_disk.version);
+            let missing_urgent_version = on_disk.missing_urgent_version.max(unsaved);
             // Only the daemon knows what heartbeats have announced.
             let newest_version = on_disk.newest_version.max(claimed.newest_version);
             let is_outdated = on_disk.state == ClassState::Current && newest_version > on_disk.version;
             let state = if is_outdated { ClassState::Fetching } else { on_disk.state };
-            *claimed = ClassStatus { state, newest_version, ..on_disk };
+            *claimed = ClassStatus { state, newest_version, missing_urgent_version, ..on_disk };
+        } else if claimed.version.is_some() {
+            // A daemon of an earlier release does not say which revocation it lacks.
+            claimed.missing_urgent_version = claimed.missing_urgent_version.or(on_disk.missing_urgent_version);
         }
     }
     Ok(live)

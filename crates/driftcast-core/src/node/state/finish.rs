@@ -55,6 +55,7 @@ impl State {
         match outcome {
             Outcome::Nothing | Outcome::Synced(Ok(false)) => {}
             Outcome::Fountain(product) => self.take_from_fountain(now, *product),
+            Outcome::Written(key, Err(StorageError::NoRoom(_))) if self.make_room_for_witness(uptime, &key) => {}
             Outcome::Written(key, result) => {
                 if key == Key::Fountain && result.is_err() {
                     self.collector.note_unsaved(uptime);
@@ -74,7 +75,7 @@ impl State {
             Outcome::TrustSaved(epoch, Ok(())) => self.files.saved_epoch = epoch,
             Outcome::TrustSaved(_, Err(error)) => {
                 if let StorageError::NoRoom(_) = error {
-                    self.make_room(uptime, Blocked::Roots);
+                    self.make_room(uptime, Blocked::Statement);
                 }
                 self.files.failed(uptime, &error, &mut self.agenda);
                 self.files.trust_failed = true;

@@ -233,7 +233,7 @@ impl State {
         self.check_bundles(false);
         self.keep_up();
         self.check_payloads();
-        let releases = self.catalog.classes.values().flat_map(Class::known_releases);
+        let releases = self.catalog.classes.values().flat_map(Class::stored_releases);
         self.agenda.queue(Task::CheckReleases(releases.cloned().collect()));
         self.agenda.timers.set(Timer::Scrub, now + SCRUB_US);
     }

@@ -10,6 +10,7 @@ use crate::node::plan::{Wanted, routes};
 use crate::node::timers::Timer;
 use crate::payload::{PayloadId, PayloadSpec};
 use crate::statement::Release;
+use crate::storage::Key;
 
 /// Room for the floor's copies, and for a file system's rounding, beside the file that did not fit.
 const MARGIN_BYTES: u64 = 64_000;
@@ -36,7 +37,8 @@ impl Urgency for Urgent<'_> {
 pub enum Blocked<'a> {
     Payload(&'a PayloadSpec),
     Bundle(&'a Release),
-    Roots,
+    /// The roots, or a release that shows a revocation to be missing.
+    Statement,
 }
 
 impl State {
@@ -102,6 +104,16 @@ impl State {
         self.payloads.flush_journals(now, even_if_early, &urgency, &mut self.agenda);
     }
 
+    /// Makes room and writes `key` again, if a restart would otherwise forget that an active bundle is revoked. Says
+    /// whether it did.
+    pub(super) fn make_room_for_witness(&mut self, now: Uptime, key: &Key) -> bool {
+        let in_force = self.catalog.classes.values().filter(|class| class.shown().is_some());
+        let witness = in_force.flat_map(|class| class.revocations.witnesses()).find(|it| Key::of_release(it) == *key);
+        let Some(witness) = witness.cloned().filter(|_| self.make_room(now, Blocked::Statement)) else { return false };
+        self.agenda.queue(Task::Write(key.clone(), witness.statement().to_bytes().into()));
+        true
+    }
+
     /// Evicts cache so that blocked work can go on, and says whether there was any to evict.
     ///
     /// What the device holds for classes that it does not take gives way to any of its own updates, and so does what
@@ -111,7 +123,7 @@ impl State {
         let is_blocked = |target: &Release| match blocked {
             Blocked::Payload(spec) => target.payloads().any(|own| own == spec),
             Blocked::Bundle(release) => release == target,
-            Blocked::Roots => false,
+            Blocked::Statement => false,
         };
         if self.free_unreadable(now, is_blocked) {
             return true;
@@ -134,7 +146,7 @@ impl State {
             Blocked::Payload(spec) if needed.contains(&spec.id) => (false, spec.len, None),
             Blocked::Payload(_) => return false,
             Blocked::Bundle(release) => (urgency.of_release(release) || release.retires, release.len, None),
-            Blocked::Roots => (true, 0, None),
+            Blocked::Statement => (true, 0, None),
         };
         let takes_room = |id: &PayloadId| self.payloads.partial(*id).is_none_or(|partial| !partial.journal.is_empty());
         let is_spare = |id: &PayloadId| !own.contains(id) || (self.setbacks.borrows_room(*id) && !needed.contains(id));

@@ -78,7 +78,11 @@ impl Overview {
     /// Why the active version will not do, however lately it was confirmed: an urgent version has replaced it, or a
     /// newer one cannot be taken. A routine version that is merely on its way is no reason.
     pub fn why_outdated(&self, class: &ClassStatus) -> Option<String> {
-        let newest = class.newest_version.filter(|newest| class.version.is_some_and(|active| active < *newest))?;
+        let (active, newest) = class.version.zip(class.newest_version)?;
+        if newest <= active {
+            let urgent = class.missing_urgent_version?;
+            return Some(format!("version {active} leaves out the urgent version {urgent}; publish the class again"));
+        }
         let unreadable = self.report.status.needs_upgrade.as_ref().filter(|_| class.progress.is_none());
         match (class.note.as_ref().or(unreadable), class.missing_urgent_version) {
             (Some(obstacle), _) => Some(format!("version {newest} cannot be taken: {obstacle}")),
