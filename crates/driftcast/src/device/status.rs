@@ -24,6 +24,9 @@ pub struct StatusArgs {
     json: bool,
 
     /// Exit with 2 unless every class is active, was issued or confirmed within TIME, and is not known to be out of force
+    ///
+    /// A class is out of force once a verified release shows an urgent version that is not active. A heartbeat does not say
+    /// which versions are urgent, so until that release arrives only TIME applies.
     #[arg(long, value_name = "TIME", value_parser = crate::services::duration)]
     max_age: Option<Duration>,
 }
