@@ -3,6 +3,7 @@
 use driftcast_core::Version;
 use driftcast_core::node::{LinkConfig, LinkId, LinkKind};
 use driftcast_core::wire::fountain::Subscription;
+use driftcast_format::relay::Relay;
 
 use crate::fountains::{BEAM, Uplink, airtime_us, is_fountains, play};
 use crate::rig::*;
@@ -116,4 +117,19 @@ fn a_flood_of_subscriptions_draws_one_table_every_two_seconds_and_leaves_the_iss
         issuer.pass(TICK_US);
     }
     assert_eq!((answers, largest_frame(&mut uplink)), (5 * 9, before));
+}
+
+#[test]
+fn a_false_subscription_for_tiny_symbols_lapses_although_honest_ones_go_on() {
+    let mut uplink = Uplink::with_link(40, 1500, WIRE);
+    let mut sizes = Vec::new();
+    for minute in 0..15 {
+        let mut frame = Vec::new();
+        Subscription { held: Version::NONE, symbol_size: if minute == 0 { 0 } else { 224 } }.write(&mut frame);
+        uplink.device.hear(&frame);
+        uplink.device.pass(60 * SECOND);
+        sizes.extend(uplink.device.node.knowledge().unsigned_edition.map(|edition| edition.symbol_size));
+        uplink.sign_if_due();
+    }
+    assert_eq!(sizes, [160, 224]);
 }

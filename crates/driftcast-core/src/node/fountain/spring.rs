@@ -66,8 +66,9 @@ impl Spring {
     /// Returns whether that changes the node's editions.
     pub fn note_subscriber(&mut self, now: Uptime, symbol_size: u16) -> bool {
         let before = self.shape(now);
-        let least = before.into_iter().chain(FountainShape::subscribed(symbol_size)).min();
-        self.subscribed = least.map(|shape| (shape, now + SUBSCRIPTION_US));
+        // Only the smallest size renews itself, or honest subscribers would keep a false one alive.
+        let least = FountainShape::subscribed(symbol_size).filter(|shape| before.is_none_or(|before| *shape <= before));
+        self.subscribed = least.map(|shape| (shape, now + SUBSCRIPTION_US)).or(self.subscribed);
         let has_changed = self.shape(now) != before;
         if has_changed {
             self.listed.clear();
