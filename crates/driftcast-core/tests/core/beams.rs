@@ -252,6 +252,33 @@ fn ten_minutes_of_short_passes_bring_every_class() {
 }
 
 #[test]
+fn short_passes_bring_every_class_although_each_starts_with_slow_minting() {
+    let mut signer = Signer::new(340, 4);
+    let published =
+        Vec::from_iter((0..16).map(|seed| signer.whole(&format!("zone{seed}"), &noise(seed, 2_000), false)));
+    let mut sender = published[1..].iter().fold(sender(&signer, &published[0]), Device::holding);
+    let (mut truck, mut frame) = (listener(&signer), Vec::new());
+    for _ in 0..20 {
+        sender.node.remove_link(sender.link);
+        sender.link = sender.node.add_link(sender.now, beam(LinkKind::SendOnly, 340));
+        for tick in 1..=400 {
+            sender.now.uptime = sender.now.uptime + SECOND / 20;
+            if sender.node.poll_frame(sender.now, sender.link, &mut frame).is_some() {
+                truck.hear(&frame);
+            }
+            // The first mint is quick, and the others come together after 3 s.
+            let jobs = if tick >= 60 { usize::MAX } else { usize::from(tick == 1) };
+            for _ in 0..jobs {
+                let Some(job) = sender.node.poll_job() else { break };
+                sender.node.finish(sender.now, job.run(&sender.disk));
+            }
+        }
+        truck.pass(20 * SECOND);
+    }
+    assert_eq!(published.iter().filter(|published| !truck.has(published)).count(), 0);
+}
+
+#[test]
 fn a_listener_that_is_many_roots_behind_has_everything_in_ten_minutes() {
     const MONTH_CS: u64 = 30 * 24 * 360_000;
     for (rotations, loss, seed) in [(3, 0.2, 1), (8, 0.2, 2), (12, 0.2, 3), (12, 0.1, 4), (12, 0.0, 5), (24, 0.0, 6)] {

@@ -31,6 +31,11 @@ impl FairQueue {
         Flow { start: self.virtual_time, cost }
     }
 
+    /// The same flow, as if its last turn had been just now.
+    pub fn renewed(&self, flow: Flow) -> Flow {
+        self.owing(flow.cost)
+    }
+
     /// When the flow's next frame would start. The flow with the lowest tag goes first.
     pub fn tag(&self, flow: Flow, weight: f64) -> f64 {
         self.virtual_time.max(flow.start + flow.cost / weight)

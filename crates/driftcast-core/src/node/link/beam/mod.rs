@@ -49,6 +49,8 @@ struct Programme {
     /// The urgent version whose share of a spent budget it may use.
     urgent: Version,
     reservation: Reservation,
+    /// Whether it has waited for its first symbols since the beam came up.
+    is_opening: bool,
 }
 
 impl Programme {
@@ -108,7 +110,13 @@ impl Carousel {
     }
 
     pub fn minted(&mut self, id: PayloadId, subtree: &Arc<Subtree>) {
-        self.programmes.iter_mut().for_each(|programme| programme.lane.minted(id, subtree));
+        for Programme { item, lane, flow, is_opening, .. } in &mut self.programmes {
+            lane.minted(id, subtree);
+            // Lanes whose turns went by while they waited would all be due, and go in the same order in every pass.
+            if item.payload.is_some_and(|spec| spec.id == id) && std::mem::take(is_opening) {
+                *flow = self.turns.renewed(item.is_fast, *flow);
+            }
+        }
     }
 
     /// `allowed` is the least traffic that the link's budget has room for.
@@ -223,11 +231,13 @@ impl Carousel {
         let reservation = kept.as_ref().filter(is_same_need).map_or_else(Reservation::default, |kept| kept.reservation);
         let flow = kept.as_ref().filter(|kept| kept.item.is_fast == item.is_fast).map(|kept| kept.flow);
         let (rests_until, sent_bytes) = kept.as_ref().map_or((Uptime(0), 0), |it| (it.rests_until, it.sent_bytes));
+        let was_opening = kept.as_ref().map_or(self.is_new, |kept| kept.is_opening);
         let lane = Lane::new(&item, kept.map(|kept| kept.lane), &mut self.site, view, effects)?;
         // A new lane starts at a random point, as if it had been on the beam for some time. Otherwise all that join together
         // would have a cycle each before any other had its next, and every pass of a satellite would begin alike.
         let at_random = || self.turns.owing(item.is_fast, self.site.rng.f64() * lane.cycle_bytes() as f64);
         let flow = flow.unwrap_or_else(at_random);
-        Some(Programme { item, lane, flow, rests_until, sent_bytes, urgent, reservation })
+        let is_opening = was_opening && !lane.is_ready();
+        Some(Programme { item, lane, flow, rests_until, sent_bytes, urgent, reservation, is_opening })
     }
 }

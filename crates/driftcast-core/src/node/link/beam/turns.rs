@@ -30,6 +30,11 @@ impl Turns {
         if is_fast { Flow::default() } else { self.slow_queue.owing(cost) }
     }
 
+    /// The flow of a lane that could take no turn until now. A slow one still has all of its wait before it.
+    pub fn renewed(&self, is_fast: bool, flow: Flow) -> Flow {
+        if is_fast { flow } else { self.slow_queue.renewed(flow) }
+    }
+
     pub fn next<'a>(&self, bids: &'a [Bid]) -> Option<&'a Bid> {
         let entries = |is_fast| bids.iter().filter(move |bid| bid.is_fast == is_fast).map(|it| (it, it.flow, it.share));
         let in_cycle = bids.iter().find(|bid| !bid.is_fast && bid.is_in_cycle);
