@@ -7,7 +7,7 @@ use std::sync::Arc;
 use arbitrary::Arbitrary;
 use driftcast::link::control::{self, Control, Terms};
 use driftcast::link::cookie::Cookies;
-use driftcast::link::gateway::{Bulletin, Desk, Editor, Pass, Shared, Target, saved};
+use driftcast::link::gateway::{Bulletin, Desk, Editions, Editor, Pass, Shared, Target, saved};
 use driftcast_core::Uptime;
 use driftcast_core::node::{LinkConfig, LinkKind};
 use driftcast_store::locked;
@@ -24,6 +24,7 @@ pub struct Office {
     pub shared: Arc<Shared>,
     pub sent: Vec<(Target, Vec<u8>)>,
     editor: Editor,
+    editions: Editions,
     desk: Desk,
 }
 
@@ -32,7 +33,7 @@ impl Office {
         let shared = Arc::new(Shared::new(WIRE, Bulletin::new(Cookies::new(&[file.len() as u8; 64]))));
         let told = saved::read(file, &shared.rows, station.now.uptime).unwrap_or_else(|| station.node.told());
         let (editor, desk) = (Editor::new(told, &shared), Desk::new(shared.clone(), 1));
-        let mut office = Self { station, shared, sent: Vec::new(), editor, desk };
+        let mut office = Self { station, shared, sent: Vec::new(), editor, editions: Editions::default(), desk };
         office.pass(0);
         office
     }
@@ -59,6 +60,11 @@ impl Office {
             self.station.run_jobs();
         }
         self.shared.rows.shards().for_each(|mut shard| shard.remove_lapsed(now));
+        self.editions.follow(&mut self.station.node, self.station.now, &self.shared);
+        while self.editions.due_at(&self.shared).is_some_and(|at| at <= now) {
+            self.editions.fill(now, &self.shared, &mut self.desk.outbox);
+            self.collect();
+        }
         while self.desk.fill(now) {
             self.collect();
         }

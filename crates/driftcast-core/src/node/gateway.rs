@@ -154,6 +154,12 @@ impl Node {
         stock
     }
 
+    /// Says that a peer without a link has subscribed. The editions that it is then owed are in the template.
+    pub fn hear_subscription(&mut self, now: Now, symbol_size: u16) {
+        self.state.hear_subscription(now.uptime, symbol_size);
+        self.settle(now);
+    }
+
     /// Asks for part of the storage cap, for a file that `owner` keeps. Only former releases give way to it.
     pub fn ask_for_room(&mut self, now: Now, owner: &str, bytes: u64) {
         self.state.asked_room.insert(owner.into(), bytes);

@@ -58,7 +58,7 @@ pub use job::{COMPUTE_WORKERS, Done, Job, JobKind, Lane};
 #[cfg(feature = "lab")]
 pub(crate) use journal::share_journal;
 pub use link::{Allowance, Burst, LinkConfig, LinkId, LinkKind, Listeners, Path, Quiet, Share, Silence, Traffic};
-pub use link::{MirrorState, Order, PeerFrame, PeerReport, Stock, Template};
+pub use link::{MirrorState, Order, PeerFrame, PeerReport, SUBSCRIPTION_US, Stock, Template};
 pub use receipts::Receipts;
 pub use status::{ClassState, ClassStatus, LinkStatus, Progress, Status};
 pub use timers::RETRY_US;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::view::needy;
-use super::{LinkConfig, Traffic, View, advert};
+use super::{LinkConfig, OnAir, Traffic, View, advert};
 use crate::node::coverage::Digests;
 use crate::statement::Statement;
 use crate::wire::{Advert, Part, PeerState, Priority, Request, Synopsis};
@@ -25,6 +25,7 @@ pub struct Template {
     pub is_curious: bool,
     /// See [`Node::digests`](crate::node::Node::digests).
     pub digests: Option<Digests>,
+    fountain: Option<OnAir>,
 }
 
 /// What a peer's frame turns out to be. Nothing in it has been checked.
@@ -69,6 +70,7 @@ impl Template {
             heartbeats: catalog.heartbeats().cloned().collect(),
             is_curious: is_curious || needy(view).next().is_some() || catalog.twin_root.is_some(),
             digests,
+            fountain: view.fountain.cloned(),
         }
     }
 
@@ -80,6 +82,17 @@ impl Template {
     /// The counter of the issuer's newest heartbeat.
     pub fn heartbeat_counter(&self) -> Version {
         self.advert.heartbeat
+    }
+
+    /// The edition of a fountain that the node can pass on, or [`Version::NONE`].
+    pub fn edition(&self) -> Version {
+        self.fountain.as_ref().map_or(Version::NONE, |on_air| on_air.description.version)
+    }
+
+    /// The frames that give a subscriber that edition's description and table.
+    pub fn edition_frames(&self) -> Vec<Vec<u8>> {
+        let Some(on_air) = &self.fountain else { return Vec::new() };
+        (0..on_air.table_frames()).filter_map(|number| on_air.table_frame(number)).collect()
     }
 
     /// Reads a frame, whatever its bytes. It costs no hash.

@@ -7,6 +7,7 @@
 mod bulletin;
 mod crew;
 mod desk;
+mod editions;
 mod editor;
 mod outbox;
 mod places;
@@ -34,6 +35,7 @@ use driftcast_store::locked;
 pub use self::bulletin::Bulletin;
 pub use self::crew::Crew;
 pub use self::desk::Desk;
+pub use self::editions::Editions;
 pub use self::editor::Editor;
 use self::row::{SILENT_BYTES, Seat};
 pub use self::rows::MAX_ROWS;
@@ -59,6 +61,7 @@ const FULL_SOCKET_US: u64 = 2_000;
 pub(super) struct Gateway {
     shared: Arc<Shared>,
     editor: Editor,
+    editions: Editions,
     seats: Seats,
     /// An issuer has none, since it keeps nothing about recipients.
     saver: Option<Saver>,
@@ -90,6 +93,7 @@ impl Gateway {
             desk: Desk::new(shared.clone(), 1),
             shared,
             editor,
+            editions: Editions::default(),
             seats: Seats::default(),
             saver,
             crew: None,
@@ -143,11 +147,30 @@ impl Gateway {
                 self.blocked_until = now + FULL_SOCKET_US;
             }
         }
+        self.pass_editions_on(wiring, socket);
         self.count(wiring);
     }
 
+    fn pass_editions_on(&mut self, wiring: &mut Wiring, socket: &DatagramSocket) {
+        let now = wiring.now;
+        self.editions.follow(wiring.node_mut(), now, &self.shared);
+        if self.edition_at().is_some_and(|at| at <= now.uptime) {
+            if socket.has_room() {
+                self.desk.begin(now.uptime);
+                self.editions.fill(now.uptime, &self.shared, &mut self.desk.outbox);
+                self.desk.flush(socket);
+            } else {
+                self.blocked_until = now.uptime + FULL_SOCKET_US;
+            }
+        }
+    }
+
     pub fn wake_at(&self) -> Option<Uptime> {
-        self.sweep_at().into_iter().chain(self.editor.due_at).min()
+        [self.sweep_at(), self.edition_at(), self.editor.due_at].into_iter().flatten().min()
+    }
+
+    fn edition_at(&self) -> Option<Uptime> {
+        self.editions.due_at(&self.shared).map(|at| at.max(self.blocked_until))
     }
 
     fn sweep_at(&self) -> Option<Uptime> {
@@ -216,6 +239,7 @@ impl Gateway {
             row.done |= if is_idle { bulletin.bits() } else { 0 };
             row.count_unanswered(if is_silent { SILENT_BYTES.into() } else { 0 });
             row.habits.holds_back &= !is_idle;
+            self.shared.owes_edition.fetch_or(row.subscriber.is_some_and(|it| it.is_owed), Ordering::Relaxed);
             path.mtu.inspect(|&mtu| (row.habits.mtu, row.is_narrowed) = (mtu as u16, is_narrowed));
             path.round_trip_us.inspect(|&round_trip_us| row.note_round_trip(round_trip_us));
         });

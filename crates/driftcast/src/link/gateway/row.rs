@@ -1,7 +1,7 @@
 //! All that a gateway keeps of one guest. It has no identity and no history.
 
 use driftcast_core::Uptime;
-use driftcast_core::node::Traffic;
+use driftcast_core::node::{SUBSCRIPTION_US, Traffic};
 use serde::{Deserialize, Serialize};
 
 use super::places::Key;
@@ -12,6 +12,7 @@ use crate::link::control::{self, Terms};
 pub const SILENT_BYTES: u16 = 3_000;
 /// It is then called as promptly as any other for this many bytes more.
 const PROMPT_CALL_BYTES: u16 = 1_000;
+const MINUTE_US: u64 = 60_000_000;
 
 /// Whether a guest also has a link in the node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,6 +21,15 @@ pub enum Seat {
     /// It needs one for this, and the pool has had no room.
     Waiting(Traffic),
     Linked,
+}
+
+/// A guest's subscription to a fountain's editions.
+#[derive(Clone, Copy, Debug)]
+pub struct Subscriber {
+    /// The minute of its last renewal, which wraps.
+    minute: u8,
+    /// Whether it has yet to be sent the newest edition.
+    pub is_owed: bool,
 }
 
 /// What a guest has shown of its path and its options. A restart keeps only these.
@@ -44,6 +54,7 @@ pub struct Row {
     pub habits: Habits,
     pub seat: Seat,
     pub cohort: Cohort,
+    pub subscriber: Option<Subscriber>,
     heard_s: u32,
     /// The count that answers its polls.
     pub received_bytes: u32,
@@ -90,6 +101,7 @@ impl Row {
             habits,
             seat: Seat::Idle,
             cohort: Cohort::default(),
+            subscriber: None,
             heard_s: seconds(now),
             received_bytes: 0,
             round_trip_ms: 0,
@@ -113,6 +125,14 @@ impl Row {
 
     pub fn note_heard(&mut self, now: Uptime) {
         (self.heard_s, self.unanswered_bytes) = (seconds(now), 0);
+        // A row that is not heard lapses long before the minutes wrap.
+        self.subscriber.take_if(|it| u64::from(minute(now).wrapping_sub(it.minute)) * MINUTE_US > SUBSCRIPTION_US);
+    }
+
+    /// Begins or renews its subscription.
+    pub fn subscribe(&mut self, now: Uptime, lacks_edition: bool) {
+        let is_owed = lacks_edition || self.subscriber.is_some_and(|it| it.is_owed);
+        self.subscriber = Some(Subscriber { minute: minute(now), is_owed });
     }
 
     pub fn count_unanswered(&mut self, wire_bytes: usize) {
@@ -149,4 +169,8 @@ impl Row {
 
 fn seconds(now: Uptime) -> u32 {
     (now.0 / 1_000_000) as u32
+}
+
+fn minute(now: Uptime) -> u8 {
+    (now.0 / MINUTE_US) as u8
 }

@@ -20,6 +20,10 @@ pub struct Shared {
     pub sweeps: Mutex<Sweeps>,
     /// What the link's accounts have yet to be told.
     pub counts: Mutex<Counts>,
+    /// The least size of symbols that a row has subscribed to since the node was last told.
+    pub subscribed: Mutex<Option<u16>>,
+    /// Whether a row has come to be owed an edition since the last round began.
+    pub owes_edition: AtomicBool,
     /// How many guests have a link.
     pub links: AtomicUsize,
     /// Whether a row has begun to wait for a link since the last search: for something else, or something urgent.
@@ -52,8 +56,9 @@ impl Counts {
 
 impl Shared {
     pub fn new(config: LinkConfig, bulletin: Bulletin) -> Self {
-        let (rows, sweeps, counts, links, has_waiting) = Default::default();
-        Self { config, rows, sweeps, counts, links, has_waiting, bulletin: Mutex::new(bulletin.into()) }
+        let (rows, sweeps, counts, subscribed, owes_edition, links, has_waiting) = Default::default();
+        let bulletin = Mutex::new(bulletin.into());
+        Self { config, rows, sweeps, counts, subscribed, owes_edition, links, has_waiting, bulletin }
     }
 
     pub fn bulletin(&self) -> Arc<Bulletin> {

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use driftcast_core::node::{Path, PeerFrame, PeerReport, Stock, Traffic};
-use driftcast_core::{MIN_MTU, Uptime, Version, wire};
+use driftcast_core::wire::{self, Part};
+use driftcast_core::{MIN_MTU, Uptime, Version};
 use driftcast_store::locked;
 
 use super::bulletin::Bulletin;
@@ -105,6 +106,8 @@ impl Visit<'_> {
             Some(_) => {}
             None => self.row.received_bytes = control::count_frame(self.row.received_bytes, frame.len()),
         }
+        // A guest that has a link is noted too, since its subscription must outlast the link.
+        let is_subscription = control.is_none() && self.note_subscription(frame);
         match control {
             _ if self.row.seat == Seat::Linked => {
                 Some(Pass::ToLink(Guest { is_asked: asks, ..Guest::seat(self.row, Traffic::Ordinary) }))
@@ -118,6 +121,7 @@ impl Visit<'_> {
                 self.compare(terms.digest, Traffic::Ordinary).map(Pass::Open)
             }
             Some(_) => None,
+            None if is_subscription => None,
             None => match self.bulletin.template.read(frame) {
                 PeerFrame::Repeat => None,
                 PeerFrame::Report(report) => self.take_report(&report, follows_keepalive).map(Pass::ToLink),
@@ -150,6 +154,17 @@ impl Visit<'_> {
         if !frames.is_empty() && !self.row.is_silent() {
             self.answer(&frames);
         }
+    }
+
+    /// Returns whether the frame is a subscription, which always has a frame to itself.
+    fn note_subscription(&mut self, mut frame: &[u8]) -> bool {
+        let Some(Part::Subscription(heard)) = Part::take(&mut frame).filter(|_| frame.is_empty()) else { return false };
+        let lacks_edition = heard.held < self.bulletin.template.edition();
+        self.row.subscribe(self.limits.now, lacks_edition);
+        self.shared.owes_edition.fetch_or(lacks_edition, Ordering::Relaxed);
+        let mut least = locked(&self.shared.subscribed);
+        *least = Some(least.unwrap_or(u16::MAX).min(heard.symbol_size));
+        true
     }
 
     fn answer_poll(&mut self, id: u32, terms: Option<Terms>, asks: bool) {

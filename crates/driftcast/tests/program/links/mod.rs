@@ -3,6 +3,7 @@
 mod budgets;
 mod cellular;
 mod desks;
+mod editions;
 mod gateways;
 mod kiss;
 mod namespaces;
