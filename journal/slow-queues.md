@@ -31,6 +31,19 @@ Dire Wolf at 1200 baud behind a 9600 baud line: frames waited 35 s after 45 s, a
 Wrong guess: that the air rate is all that the relay's timers need. A half-duplex turnaround is about 2 s, ten times a
 frame's airtime at 9600 baud, and with timers from the rate alone half of a 20 kB bundle arrived in 45 s.
 
+### What a holder sends after the asker is done
+
+The script `kiss_stale_wants` allows about 47 messages to the modem in the 22 s after activation. Nothing cancels a request, so the holder sends all that the last one
+asked for. Dire Wolf takes the channel by chance, and a request that misses a pause waits for a whole burst more. It then asks again for what came meanwhile.
+
+| Program | Runs | Load average | Frames of data | Adverts and statements | Queries | All: mean, and most |
+|---|---|---|---|---|---|---|
+| 3f2bd40 | 16 | 70 to 630 | 18 | 2 | 4.5 | 24, and 31 |
+| This release | 16 | the same | 19 | 4 | 6 | 29, and 35 |
+| This release | 12 | 150 to 780 | 22 | 3.5 | 7 | 33, and 50 |
+
+The run with 50 failed. In it, a frame of the asker's had waited 14 s in its modem, where 5 to 8 s is usual.
+
 ## Any other modem
 
 A Unix `SOCK_SEQPACKET` socket, on which the daemon listens. A child process on standard input would need framing, and would
