@@ -58,7 +58,10 @@ A keyless relay that was fed by wires had no fountain, since only the heartbeat 
 | **The relay subscribes on the wires that bring it news, and its peers do the same** | Only the path to the issuer pays |
 
 Anybody may subscribe, so a subscriber chooses only the size of the symbols, and not even that if the issuer has a beam.
-The core's tests passed, but with real daemons the relay got only the first edition: a gateway gives an idle guest no link.
+Every subscription first renewed the smallest size that had been heard, so honest relays kept one false size alive for good. Now only that size renews itself.
+A liar that repeats it every ten minutes still holds the symbols to 160 bytes, which is a computed 8% slower.
+
+A gateway's idle guests have no wire, and [get their editions another way](editions-for-idle-guests.md).
 
 ## The day's beam gave nothing
 
