@@ -117,6 +117,8 @@ class Air:
         if route.sender in (ISSUER, STANDBY):
             self.tap.hear(frame, time.time())
             self.issuer_wire_bytes += len(frame) * route.is_wire
+        else:
+            self.tap.hear_device(route.sender, frame)
         # Not even a replay may carry what it says.
         if route.sender in self.cut:
             return 0

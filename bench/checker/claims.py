@@ -23,20 +23,20 @@ from .office import (
     UNREVIEWED,
 )
 from .record import AIR, BUCKET, ISSUER, STANDBY, WITNESS, Event, group
+from .signs import RETRY_S, Signs
 
 # Signed times are in centiseconds.
 TICK_S = 0.02
 # A daemon's clock follows the wall clock only in steps of a second.
 CLOCK_STEP_S = 1.0
-# A write that a full disk refused is tried again within this time.
-RETRY_S = 2.0
 # How long a publication without the bucket waits for a neighbour to take it.
 NEIGHBOUR_S = 30
 # Clocks that differ by more than this disagree.
 SKEW_S = 60
 ISSUERS = (ISSUER, STANDBY)
+RESTORES = ("restore", "restore_without_floor", "restore_with_floor")
 # After these faults a budget's file is older than its spending, or gone.
-LOSE_BUDGET = ("wipe", "wipe_all", "restore", "restore_without_floor", "restore_with_floor")
+LOSE_BUDGET = ("wipe", "wipe_all", *RESTORES)
 # After these a device's disks no longer show what it had.
 FORGET = ("wipe_all", "restore_without_floor", "restore_with_floor")
 LOSE_FLOOR = (*FORGET, "lose_floor")
@@ -95,6 +95,17 @@ class History:
         fast = (one for one in self.knowledge.clock_errors(ISSUERS) if one["error_s"] > 0)
         is_dated_then = any(one["t0"] + one["error_s"] < by + CLOCK_STEP_S and since < one["t1"] + one["error_s"] for one in fast)
         return is_dated_then or min(self.knowledge.errors_during(node, since, by)) < 0
+
+    def had_two_fast_clocks(self, node: str, by: float) -> bool:
+        """Whether a device may have the open bug that needs the operator. A wipe of both disks ends it, unless a backup follows."""
+        wipes = (one for one in self.of["fault"] if (one["node"], one["name"]) == (node, "wipe_all") and one["t1"] < by)
+        since = max((one["t0"] for one in wipes if not self.suffered(node, RESTORES, one["t1"], by)), default=0)
+        own = (one for one in self.knowledge.clock_errors((node,)) if one["error_s"] > DAY_S and since < one["t1"])
+        fast_at = max(since, min((one["t0"] for one in own), default=math.inf))
+        # A replay of its dates does as well, for as long as they are over a minute ahead.
+        issuers = (one for one in self.knowledge.clock_errors(ISSUERS) if one["error_s"] > SKEW_S and one["t0"] < by)
+        is_refuted = any(since + SKEW_S < one["t1"] + one["error_s"] for one in issuers)
+        return is_refuted and self.suffered(node, LOSE_FLOOR, fast_at, by)
 
     def is_earlier_build(self, read: Event) -> bool:
         upgrades = (one["t1"] for one in self.of["upgraded"] if one["node"] == read["node"])
@@ -316,19 +327,14 @@ def honest_age(history: History) -> Faults:
 
 
 def honest_max_age(history: History) -> Faults:
-    warnings = group((read for read in history.of["read"] if read.get("missing_urgent")), "node", "cls")
-
-    def knows_of_revocation(read: Event) -> bool:
-        """A heartbeat does not say which versions are urgent, so only one that status has named counts."""
-        earlier = (one for one in warnings[read["node"], read["cls"]] if one is read or one["t1"] < read["t0"])
-        stops = [one["t0"] for one in history.of["stopped"] if one["node"] == read["node"] and one["t0"] < read["t1"]]
-        return any(one["missing_urgent"] > read["version"] and max(stops, default=0) < one["t0"] for one in earlier)
-
-    for read in (read for read in history.of["read"] if "max_age_s" in read):
+    signs, passes = Signs(history.of), [read for read in history.of["read"] if "max_age_s" in read]
+    if not passes:
+        yield "it never passed, so this claim says nothing", None
+    for read in passes:
         if not read["sha"] or read["confirmed_age_s"] is None or read["confirmed_age_s"] > read["max_age_s"]:
             yield "it passed without a lately confirmed bundle", read
-        elif knows_of_revocation(read):
-            yield "it passed although a revocation was known", read
+        elif not read["is_earlier"] and (sign := next(signs.of_lacked_revocations(read), None)):
+            yield "it passed although a revocation was known", (sign, read)
 
 
 def converges(history: History) -> Faults:
@@ -340,12 +346,8 @@ def converges(history: History) -> Faults:
     for same in group(history.of["verdict"], "cls").values():
         if len({shown["version"] for shown in same}) > 1:
             yield "the issuer's machines disagree at the end", same
-    # Only the open bug of two fast clocks may need the operator.
     for adopted in history.of["adopted"]:
-        node, by = adopted["node"], adopted["t0"]
-        fast_at = min((one["t0"] for one in history.wrong_clocks((node,), by) if one["error_s"] > DAY_S), default=math.inf)
-        was_issuer_fast = any(one["error_s"] > SKEW_S for one in history.wrong_clocks(ISSUERS, by))
-        if not (was_issuer_fast and history.suffered(node, LOSE_FLOOR, fast_at, by)):
+        if not history.had_two_fast_clocks(adopted["node"], adopted["t0"]):
             yield "a device waited until it was adopted", adopted
     # The end comes later than the limit, by as long as the later stages take.
     yield from (("not within ten minutes", settled) for settled in history.of["settled"] if settled["late"])
@@ -521,9 +523,10 @@ def publications_stand(history: History) -> Faults:
             NO_KEY: history.knowledge.has_bucket and any(re.search("rotat|revoke", fault["name"]) for fault in during),
         }
         is_told_why = any(holds and words in publish["error"] for words, holds in causes.items())
-        has_disk = not any(one["node"] == publish["node"] and one["name"] in ("full_disk", "power_cut") for one in during)
-        # Half of the upgrades begin with a power cut.
-        has_disk &= not ("Input/output error" in publish["error"] and any(one["name"] == "upgrade" for one in during))
+        own = [one["name"] for one in during if one["node"] == publish["node"]]
+        cuts = (one for one in history.of["power-cut"] if one["node"] == publish["node"])
+        is_cut = any(one["t0"] < publish["t1"] and publish["t0"] < one["t1"] for one in cuts)
+        has_disk = "full_disk" not in own and not (is_cut and ("power_cut" in own or "Input/output error" in publish["error"]))
         if publish["code"] == 1 and not is_told_why and has_disk:
             yield "refused with a sound disk", publish
         if publish["code"] == 0 and publish["replied_sha"] != publish["sha"]:

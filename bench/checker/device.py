@@ -9,12 +9,14 @@ import random
 import threading
 import time
 import zlib
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
 from .clock import DAY_S
 from .machine import STALE, Machine, Site
 from .office import STREAMS
+from .record import CACHE
 
 MAX_AGE_S = 30
 HOOK = """#!/bin/sh
@@ -33,6 +35,8 @@ class Device(Machine):
         self.slack = 1
         # The options that an earlier release would refuse.
         self.later_options: list[str] = []
+        # The stored releases that the record has, each with the life and the number of losses at which it was seen.
+        self.noted: set[tuple[int, int, str]] = set()
         hook = site.folder / "hook.sh"
         if not hook.exists():
             hook.write_text(HOOK)
@@ -89,7 +93,19 @@ class Device(Machine):
             return ()
         return found.st_ino, found.st_size, found.st_mtime_ns
 
+    def stored_releases(self) -> dict[tuple[int, int, str], dict[str, Any]]:
+        """Those in the cache that have not been noted, by docs/files.md."""
+        found = {}
+        with suppress(OSError):
+            for name in os.listdir(self.data / "cache"):
+                began, key = time.time(), (self.life, self.losses, name)
+                if name.endswith(".release") and key not in self.noted and name.split("@")[0] in self.classes:
+                    statement = hashlib.sha256((self.data / "cache" / name).read_bytes()).hexdigest()
+                    found[key] = {"t0": began, "t1": time.time(), "statement": statement}
+        return found
+
     def read_status(self) -> dict[str, Any]:
+        stored = self.stored_releases()
         began, was_booted = time.time(), self.booted
         done = self.run("device", "status", self.data, "--floor", self.floor, "--json", "--max-age", f"{MAX_AGE_S}s")
         if self.is_off:
@@ -99,7 +115,13 @@ class Device(Machine):
             if was_booted:
                 self.record.add("trouble", began, node=self.name, what=f"status failed: {done.stderr}")
             return {}
-        return self.note_status("status", began, json.loads(done.stdout), is_called_fresh=not done.returncode)
+        status = json.loads(done.stdout)
+        for key, fields in stored.items():
+            # A device that has lost a root cannot verify what it stored under that.
+            if int(key[2].removesuffix(".release").split("@")[1]) >> 40 <= status["epoch"]:
+                self.noted.add(key)
+                self.record.add("held", node=self.name, via=CACHE, **fields)
+        return self.note_status("status", began, status, is_called_fresh=not done.returncode)
 
     def note_status(self, via: str, began: float, status: dict[str, Any], is_called_fresh: bool = False) -> dict[str, Any]:
         for cls, shown in status["classes"].items():
@@ -107,7 +129,7 @@ class Device(Machine):
                 fields = {name: shown[name] for name in ("state", "version", "age_s", "confirmed_age_s")}
                 fields["missing_urgent"] = shown.get("missing_urgent_version")
                 if is_called_fresh:
-                    fields["max_age_s"] = MAX_AGE_S
+                    fields |= {"max_age_s": MAX_AGE_S, "daemon": status["daemon"], "is_earlier": self.program == self.site.earlier}
                 self.saw(via, cls, began, shown["sha256"], newest=shown["newest_version"], **fields)
         checks = status["counters"]["signature_checks"]
         self.record.add("counters", began, node=self.name, signature_checks=checks)

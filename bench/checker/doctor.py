@@ -15,11 +15,11 @@ from .office import (
     UNDECIDED,
     UNREVIEWED,
 )
-from .record import AIR, BUCKET, ISSUER, STANDBY, Event
+from .record import AIR, BUCKET, CACHE, ISSUER, STANDBY, Event
 
 NOBODYS, SOMEBODYS = "0" * 64, "1" * 64
 REFUSALS = (f"{UNREVIEWED} {{}}", f"{OVERTAKEN} committed first, as version {{}}")
-READINGS = ("read", "counters", "budget", "stored")
+READINGS = ("read", "counters", "budget", "stored", "held")
 
 
 def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
@@ -87,16 +87,27 @@ def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     yield (claims.honest_age, "no age", [at(10, lost), at(11, status | {"age_s": None, "node": "new-c"})])
     yield (claims.honest_age, "superseded", [at(1, accepted), at(2, status | {"confirmed_age_s": 0.5})])
     yield claims.honest_age, "issue time", [release | {"issued": publish["t1"] + 1}]
-    fresh = status | {"node": "new-c", "max_age_s": 30, "confirmed_age_s": 1}
+    fresh = status | {"node": "new-c", "max_age_s": 30, "confirmed_age_s": 1, "daemon": "running", "is_earlier": False}
     yield claims.honest_max_age, "lately confirmed", [fresh | {"confirmed_age_s": 31}]
-    warned = file | {"node": "new-c", "missing_urgent": urgent["version"]}
-    yield claims.honest_max_age, "was known", [at(4, warned), at(5, fresh)]
+    warned = at(2, file | {"node": "new-c", "missing_urgent": urgent["version"]})
+    revocation = at(1, release | {"version": urgent["version"], "urgent": urgent["version"], "statement": NOBODYS})
+    stored, relayed = (at(2, {"kind": "held", "node": "new-c", "via": via, "statement": NOBODYS}) for via in (CACHE, AIR))
+    restart, kill = (at(4, {"kind": "stopped", "node": "new-c", "life": 0, "is_clean": is_clean}) for is_clean in (True, False))
+    rotation = at(3, revocation | {"version": 90 << 40, "statement": SOMEBODYS})
+    harmless = at(3, {"kind": "data-changed", "node": "new-c"})
+    for story in ([warned], [warned, restart], [relayed, harmless], [relayed, restart], [stored, kill], [stored, rotation, kill]):
+        yield claims.honest_max_age, "was known", [revocation, *story, at(5, fresh | {"newest": 90 << 40})]
+    yield claims.honest_max_age, "was known", [revocation, stored, kill, at(5, fresh | {"daemon": "stopped"})]
+    yield claims.honest_max_age, "was known", [at(5, fresh | {"missing_urgent": urgent["version"]})]
     yield (claims.converges, "not the newest", [at(1, newest | {"version": old["version"]})])
     yield claims.converges, "not the newest", [at(1, status | {"state": "fetching"})]
     yield (claims.converges, "ten minutes", [history.of["settled"][0] | {"late": ["sensor"]}])
     fast: list[Event] = [{"kind": "clock", "node": node, "error_s": error_s} for node, error_s in (("new-c", 2 * DAY_S), (ISSUER, 90))]
     for causes in combinations([*fast, {"kind": "fault", "node": "new-c", "name": "lose_floor"}], 2):
         yield (claims.converges, "adopted", [*(at(1, one) for one in causes), at(2, {"kind": "adopted", "node": "new-c"})])
+    wiped, adopted = at(100, {"kind": "fault", "node": "new-c", "name": "wipe_all"}), at(101, {"kind": "adopted", "node": "new-c"})
+    for mended in fast:
+        yield claims.converges, "adopted", [*(at(1, one) for one in fast), at(2, mended | {"error_s": 0}), wiped, adopted]
     yield claims.hooks_run, "last hook", [at(1, newest | {"version": old["version"]})]
     yield claims.hooks_run, "out of order", [at(1, hook), at(2, hook | stale)]
     yield (claims.hooks_run, "before its bundle", [hook | {"file": old["sha"], "t0": 1, "t1": 2}])
@@ -116,6 +127,11 @@ def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     yield claims.audit_proves_decisions, "fails", [audit | {"code": 1}]
     yield claims.audit_proves_decisions, "not proven", [at(1, accepted), at(2, audit)]
     yield (claims.publications_stand, "refused", [at(1, publish | {"code": 1, "error": "no"})])
+    upgrade = at(1, {"kind": "fault", "node": publish["node"], "name": "upgrade"})
+    failed, cut = at(1, publish | {"code": 1, "error": "Input/output error"}), upgrade | {"kind": "power-cut"}
+    yield claims.publications_stand, "refused", [upgrade, failed]
+    yield claims.publications_stand, "refused", [upgrade, cut | {"node": "new-c"}, failed]
+    yield claims.publications_stand, "refused", [upgrade, cut, failed | {"error": "no"}]
     overheard = publish | {"code": 1, "flags": ["--urgent"], "error": f"could undo the urgent version {newest['version']}"}
     yield claims.publications_stand, "refused", [at(1, overheard)]
     first = at(1, accepted | {"flags": ["--urgent"]})

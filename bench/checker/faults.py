@@ -172,6 +172,8 @@ class Faults:
             if backup and with_floor:
                 shutil.copytree(backup.with_suffix(".floor"), self.machine.floor)
             self.damaged(began)
+            if self.machine.data in lost:
+                self.machine.note_loss("data-changed", began)
             if self.machine.floor in lost:
                 self.machine.record.add("floor-replaced", began, node=self.machine.name)
             replaced = time.time()
@@ -200,6 +202,7 @@ class Faults:
             content[at] ^= self.rng.randrange(1, 256)
             os.pwrite(file.fileno(), content[at : at + 1], at)
             os.fsync(file.fileno())
+            self.machine.note_loss("data-changed", began)
             if cls or self.machine.name in (ISSUER, STANDBY):
                 self.damaged(began, cls, hashlib.sha256(content).hexdigest())
             if is_budget:

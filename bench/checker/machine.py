@@ -41,7 +41,7 @@ class Machine:
         self.arguments: list[str | Path] = []
         self.daemon: subprocess.Popen[bytes] | None = None
         self.commands: set[subprocess.Popen[str]] = set()
-        self.life = 0
+        self.life = self.losses = 0
         self.backups: list[Path] = []
         # Whether a daemon has been ready since the disks were last off. Programs read `active/` only then.
         self.booted = False
@@ -54,9 +54,14 @@ class Machine:
         self.record.add("clock", node=self.name, error_s=error_s)
         self.clock.set(error_s)
 
+    def note_loss(self, kind: str, began: float | None = None) -> None:
+        """Records a fault after which the data directory may not have what it had."""
+        self.record.add(kind, began, node=self.name)
+        self.losses += 1
+
     def upgrade(self) -> None:
         self.program = self.site.program
-        self.record.add("upgraded", node=self.name)
+        self.note_loss("upgraded")
 
     def start(self) -> None:
         self.life += 1
@@ -94,7 +99,7 @@ class Machine:
             code = self.daemon.wait()
         if was_dead or code != expected:
             self.record.add("trouble", node=self.name, what=f"the daemon ended with {code}")
-        self.record.add("stopped", began, node=self.name, life=self.life)
+        self.record.add("stopped", began, node=self.name, life=self.life, is_clean=expected == 0)
         self.daemon = None
 
     def run(self, *arguments: str | Path, variables: dict[str, str] | None = None) -> subprocess.CompletedProcess[str]:
@@ -152,6 +157,8 @@ class Machine:
                 self.kill_commands()
         for disk in self.disks if lose_power else []:
             disk.reboot()
+        if lose_power:
+            self.note_loss("power-cut", began)
         try:
             yield
         finally:

@@ -14,6 +14,8 @@ ISSUER, STANDBY = "issuer", "standby"
 WITNESS = "depot"
 # What the issuer's machines can be cut off from.
 AIR, BUCKET = "air", "bucket"
+# Where else than on the air a device shows that it has verified a release.
+CACHE = "cache"
 
 
 class Recorder:

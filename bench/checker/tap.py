@@ -1,8 +1,10 @@
 """Reads the releases in the issuer's frames by docs/protocol.md, so that what was signed is known without asking it."""
 
-from check_vectors import RELEASE, Reader, h
+import time
 
-from .record import Recorder
+from check_vectors import RELEASE, Reader, h, uint
+
+from .record import AIR, Recorder
 
 HEAD, PIECE = 3, 4
 NONCE_BYTES, SIGNED_AT = 4, 70
@@ -21,6 +23,8 @@ class Tap:
     def __init__(self) -> None:
         self.heads: dict[bytes, float] = {}
         self.pieces: dict[bytes, bytes] = {}
+        # When each device was first heard to send each head.
+        self.relayed: dict[tuple[str, bytes], float] = {}
 
     def hear(self, frame: bytes, now: float) -> None:
         for kind, part in statement_parts(frame):
@@ -29,26 +33,37 @@ class Tap:
             else:
                 self.pieces[h(b"driftcast piece\0" + part, 16)] = part
 
-    def body(self, head: bytes) -> bytes | None:
-        """`None` if the issuer was stopped before it had sent every piece."""
-        reader = Reader(head[SIGNED_AT:])
+    def hear_device(self, name: str, frame: bytes) -> None:
+        for kind, part in statement_parts(frame):
+            if kind == HEAD:
+                self.relayed.setdefault((name, part), time.time())
+
+    def statement(self, head: bytes) -> tuple[bytes, str] | None:
+        """Its body, and the hash of its file. `None` if the issuer was stopped before it had sent every piece."""
+        reader, pieces = Reader(head[SIGNED_AT:]), [head]
         link, body = reader.take(16 if head[NONCE_BYTES] & HAS_LINK else 0), reader.rest()
         while link:
             if link not in self.pieces:
                 return None
-            reader = Reader(self.pieces[link])
+            pieces.append(self.pieces[link])
+            reader = Reader(pieces[-1])
             link = reader.take(16 if reader.u8() else 0)
             body += reader.rest()
-        return body
+        return body, h(uint(len(pieces)) + b"".join(uint(len(piece)) + piece for piece in pieces)).hex()
 
     def write(self, record: Recorder) -> None:
         record.add("statements", count=len(self.heads))
+        files = {}
         for head, heard in self.heads.items():
-            if head[NONCE_BYTES] & 7 != RELEASE or not (body := self.body(head)):
+            if head[NONCE_BYTES] & 7 != RELEASE or not (statement := self.statement(head)):
                 continue
+            body, files[head] = statement
             reader = Reader(body)
-            version, _, name, early = reader.uint(), reader.option(reader.uint), reader.blob(), reader.signed()
+            version, back, name, early = reader.uint(), reader.option(reader.uint), reader.blob(), reader.signed()
             _, sha256 = reader.uint(), reader.take(32)
-            issued = (version % (1 << 40) - early) / 100
-            fields = {"cls": name.decode(), "version": version, "sha": sha256.hex(), "issued": issued}
-            record.add("signed", heard, t1=heard, body=h(body).hex(), **fields)
+            issued, urgent = (version % (1 << 40) - early) / 100, 0 if back is None else version - back
+            fields = {"cls": name.decode(), "version": version, "sha": sha256.hex(), "issued": issued, "urgent": urgent}
+            record.add("signed", heard, t1=heard, body=h(body).hex(), statement=files[head], **fields)
+        for (node, head), heard in self.relayed.items():
+            if head in files:
+                record.add("held", heard, t1=heard, node=node, via=AIR, statement=files[head])
