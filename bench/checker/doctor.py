@@ -90,13 +90,14 @@ def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     fresh = status | {"node": "new-c", "max_age_s": 30, "confirmed_age_s": 1, "daemon": "running", "is_earlier": False}
     yield claims.honest_max_age, "lately confirmed", [fresh | {"confirmed_age_s": 31}]
     warned = at(2, file | {"node": "new-c", "missing_urgent": urgent["version"]})
-    revocation = at(1, release | {"version": urgent["version"], "urgent": urgent["version"], "statement": NOBODYS})
+    revocation = at(1, release | dict.fromkeys(("version", "urgent", "decision", "restates"), urgent["version"]) | {"statement": NOBODYS})
     stored, relayed = (at(2, {"kind": "held", "node": "new-c", "via": via, "statement": NOBODYS}) for via in (CACHE, AIR))
     restart, kill = (at(4, {"kind": "stopped", "node": "new-c", "life": 0, "is_clean": is_clean}) for is_clean in (True, False))
-    rotation = at(3, revocation | {"version": 90 << 40, "statement": SOMEBODYS})
+    resigned = at(3, release | {"version": 90 << 40, "restates": 90 << 40, "statement": SOMEBODYS})
     harmless = at(3, {"kind": "data-changed", "node": "new-c"})
-    for story in ([warned], [warned, restart], [relayed, harmless], [relayed, restart], [stored, kill], [stored, rotation, kill]):
-        yield claims.honest_max_age, "was known", [revocation, *story, at(5, fresh | {"newest": 90 << 40})]
+    for story in ([warned], [warned, restart], [relayed, harmless], [relayed, restart], [stored, kill]):
+        yield claims.honest_max_age, "was known", [revocation, *story, at(5, fresh)]
+    yield claims.honest_max_age, "was known", [revocation, stored, resigned, kill, at(5, fresh | {"version": 90 << 40})]
     yield claims.honest_max_age, "was known", [revocation, stored, kill, at(5, fresh | {"daemon": "stopped"})]
     yield claims.honest_max_age, "was known", [at(5, fresh | {"missing_urgent": urgent["version"]})]
     yield (claims.converges, "not the newest", [at(1, newest | {"version": old["version"]})])

@@ -17,6 +17,7 @@ class Signs:
         self.signed, self.stops = group(of["signed"], "cls"), group(of["stopped"], "node")
         full = [one | {"t1": one["t1"] + RETRY_S} for one in of["fault"] if one["name"] == "full_disk"]
         self.losses = group(of["power-cut"] + of["data-changed"] + of["upgraded"] + full, "node")
+        self.decisions = {(one["cls"], one["version"]): one["decision"] for one in of["signed"]}
         genuine = {one["statement"]: one for one in of["signed"]}
         signs = [read | {"urgent": read["missing_urgent"]} for read in of["read"] if read.get("missing_urgent")]
         for held in of["held"]:
@@ -27,10 +28,11 @@ class Signs:
         self.signs = group(signs, "node", "cls")
 
     def of_lacked_revocations(self, read: Event) -> Iterator[Event]:
-        """Those that still stand at a read of status, for urgent versions above the active one."""
-        for sign in self.signs[read["node"], read["cls"]]:
-            is_known = sign["t1"] < read["t0"] or (sign["t0"], sign["t1"]) == (read["t0"], read["t1"])
-            if is_known and sign["urgent"] > read["version"] and not (self.may_be_lost(sign, read) or self.is_void(sign, read)):
+        """Those that still stand at a read of status. A release that only repeats an earlier decision ends none."""
+        decision = self.decisions.get((read["cls"], read["version"]), read["version"])
+        for sign in (sign for sign in self.signs[read["node"], read["cls"]] if sign["urgent"] > decision):
+            is_own = (sign["t0"], sign["t1"]) == (read["t0"], read["t1"])
+            if is_own or (sign["t1"] < read["t0"] and not self.may_be_lost(sign, read) and not self.is_passed(sign["urgent"], read)):
                 yield sign
 
     def may_be_lost(self, sign: Event, read: Event) -> bool:
@@ -40,14 +42,13 @@ class Signs:
             return [one for one in events if sign["t0"] < one["t1"] and one["t0"] < read["t1"]]
 
         stops = between(self.stops[read["node"]])
-        if sign["t1"] == read["t1"] or (not stops and read["daemon"] == "running"):
+        if not stops and read["daemon"] == "running":
             return False
         # A frame is not dated, so any of the stops may have been the first after it.
         firsts = stops if sign["via"] == AIR else stops[:1]
-        is_flushed = bool(stops) and sign["t1"] < stops[-1]["t1"] and all(stop["is_clean"] for stop in firsts)
+        is_flushed = bool(stops) and sign["t1"] < firsts[-1]["t1"] and all(stop["is_clean"] for stop in firsts)
         return bool(between(self.losses[read["node"]])) or not (sign["via"] == CACHE or is_flushed)
 
-    def is_void(self, sign: Event, read: Event) -> bool:
-        """Whether later keys have signed a release that leaves the revocation out, so that it can never become active."""
-        later = (one for one in self.signed[read["cls"]] if sign["urgent"] >> 40 < one["version"] >> 40)
-        return any(one["urgent"] < sign["urgent"] and one["version"] <= read["newest"] for one in later)
+    def is_passed(self, urgent: int, read: Event) -> bool:
+        """Whether it may only sign again a conflict's winner, which the device has already gone past."""
+        return any(one["urgent"] == urgent and one["restates"] < min(one["version"], read["version"]) for one in self.signed[read["cls"]])

@@ -9,6 +9,7 @@ from .record import AIR, Recorder
 HEAD, PIECE = 3, 4
 NONCE_BYTES, SIGNED_AT = 4, 70
 HAS_LINK = 8
+REPEATS, RESTATES = 1, 4
 
 
 def statement_parts(frame: bytes) -> list[tuple[int, bytes]]:
@@ -17,6 +18,17 @@ def statement_parts(frame: bytes) -> list[tuple[int, bytes]]:
     while reader.at < len(frame) and frame[reader.at] in (HEAD, PIECE):
         parts.append((reader.u8(), reader.blob()))
     return parts
+
+
+def fields_after_delivery(reader: Reader) -> dict[int, bytes]:
+    def skip_payload() -> None:
+        reader.u8(), reader.uint(), reader.uint(), reader.take(24)
+
+    reader.uint()
+    skip_payload()
+    reader.uint()
+    reader.items(skip_payload)
+    return reader.fields()
 
 
 class Tap:
@@ -63,6 +75,10 @@ class Tap:
             _, sha256 = reader.uint(), reader.take(32)
             issued, urgent = (version % (1 << 40) - early) / 100, 0 if back is None else version - back
             fields = {"cls": name.decode(), "version": version, "sha": sha256.hex(), "issued": issued, "urgent": urgent}
+            # Format 1 has no fields.
+            extra = fields_after_delivery(reader) if head[NONCE_BYTES] >> 4 > 1 else {}
+            for key, field in (("decision", REPEATS), ("restates", RESTATES)):
+                fields[key] = Reader(extra[field]).uint() if field in extra else version
             record.add("signed", heard, t1=heard, body=h(body).hex(), statement=files[head], **fields)
         for (node, head), heard in self.relayed.items():
             if head in files:
