@@ -284,6 +284,9 @@ class DeviceFaults(Faults):
     def replace(self, lost: list[Path], backup: Path | None = None, with_floor: bool = False) -> float:
         if self.machine.floor in lost:
             self.has_lost_floor = True
+            # Status can no longer say so once this floor is gone.
+            if self.makeshift_since and self.is_makeshift():
+                self.machine.record.add("makeshift", self.makeshift_since, node=self.machine.name)
             if self.machine.program != self.machine.site.earlier:
                 self.expect_makeshift()
         return super().replace(lost, backup, with_floor)
@@ -298,10 +301,13 @@ class DeviceFaults(Faults):
             self.makeshift_since = time.time()
             self.plan(self.rng.uniform(0, 10), self.enrol)
 
+    def is_makeshift(self) -> bool:
+        return "device init" in (self.machine.read_status().get("floor_trouble") or "")
+
     def enrol(self) -> None:
         """The operator runs `init` only if status asks for it. Otherwise each start must have kept the bundles."""
         since, self.makeshift_since = self.makeshift_since, None
-        if "device init" in (self.machine.read_status().get("floor_trouble") or ""):
+        if self.is_makeshift():
             with self.machine.switched_off(lose_power=False):
                 self.machine.must(*self.machine.enrolment)
             self.come_back()
