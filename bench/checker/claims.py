@@ -285,6 +285,13 @@ def honest_age(history: History) -> Faults:
         """A machine cannot know what the other has published without the bucket, or what the bucket has lost."""
         return not history.knowledge.has_bucket or BUCKET in history.knowledge.keepers(publish, by)
 
+    def was_forgotten_before(publish: Event, read: Event) -> bool:
+        """Whether the issuer lost every record of it, and then made the active bundle. A slow clock gives that a lower version."""
+        if not (active := history.submitted.get((read["cls"], read["sha"]))):
+            return False
+        losses = ([one for one in history.of[kind] if one["node"] == active["node"]] for kind in ("floor-replaced", "data-changed"))
+        return all(any(publish["t0"] < one["t1"] < active["t0"] for one in some) for some in losses)
+
     # The checker only sees that the spare of a clock is gone. That excuses a device only if a fault took it.
     lost_clocks = [
         one
@@ -322,7 +329,8 @@ def honest_age(history: History) -> Faults:
             lead_s = max([0, *(one["error_s"] for one in issuers)]) + (TICK_S if is_exact else CLOCK_STEP_S)
             confirmed = read["t0"] - read["confirmed_age_s"] - lead_s
             for later in acked[read["cls"]]:
-                if later["version"] > read["version"] and later["t1"] < confirmed and is_known(later, read["t1"]):
+                is_superseded = later["version"] > read["version"] and later["t1"] < confirmed and is_known(later, read["t1"])
+                if is_superseded and not was_forgotten_before(later, read):
                     yield ("confirmed as the newest after it was superseded", (later, read))
 
 

@@ -86,6 +86,11 @@ def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     lost = {"kind": "clock-lost", "node": "new-c"}
     yield (claims.honest_age, "no age", [at(10, lost), at(11, status | {"age_s": None, "node": "new-c"})])
     yield (claims.honest_age, "superseded", [at(1, accepted), at(2, status | {"confirmed_age_s": 0.5})])
+    floor_lost, data_lost = (at(2, {"kind": kind, "node": publish["node"]}) for kind in ("floor-replaced", "data-changed"))
+    confirmed = at(5, status | {"confirmed_age_s": 0.5})
+    yield claims.honest_age, "superseded", [at(1, accepted), floor_lost, data_lost, confirmed]
+    for lost_alone in (floor_lost, data_lost):
+        yield claims.honest_age, "superseded", [at(1, accepted), lost_alone, at(3, publish), confirmed]
     yield claims.honest_age, "issue time", [release | {"issued": publish["t1"] + 1}]
     fresh = status | {"node": "new-c", "max_age_s": 30, "confirmed_age_s": 1, "daemon": "running", "is_earlier": False}
     yield claims.honest_max_age, "lately confirmed", [fresh | {"confirmed_age_s": 31}]

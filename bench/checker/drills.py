@@ -86,6 +86,7 @@ class OfficeFaults(Faults):
         with self.machine.switched_off(lose_power=False):
             self.machine.rebuild()
             self.damaged(began)
+            self.machine.note_loss("data-changed", began)
             # A machine that joins a bucket is a new one, and has forgotten nothing.
             if not self.machine.gate:
                 self.machine.record.add("floor-replaced", began, node=self.machine.name)
