@@ -148,3 +148,40 @@ No run showed unsigned bytes, a version that went back, a lost bundle or too low
 - Issuers, devices and parcels of 5574b7b, 007dd0e, c62db97 and 3f2bd40 opened whole with 5bc77695. An issuer of 5574b7b could roll back to only its last two versions.
 - The commands of 3f2bd40's README and of its pages on the trial, keys and publishing ran with 5bc77695, and no flag is gone. Only the routine publication after a rebuild failed, which has an upgrade step.
 - Of 146 variants of six kinds of file, as editors and mail programs save them, none was misread.
+
+## A second reading of the checker
+
+After the third check, `honest_max_age` failed in CI, and was weakened without a trace of the failure. A model that had written none of the checker put the
+earlier claim back. It ran 9ccc8344 eight times, and recorded each statement's head that the air delivered to a device.
+
+| The earlier claim failed in | Reads | What the device had of the revocation |
+|---|---|---|
+| 3 of 6 runs in the yard | 14 | A heartbeat that named its version. No release that showed it to be urgent had been delivered |
+| 0 of 1 with `--bucket` | 0 | |
+| 1 of 1 with `--remote` | 2 | The same |
+| | 1 | The same when the command began. The release came while it ran |
+
+So the guess was right, and that claim asked for more than a device can know. The manual could be read to promise as much, and now says that only a release shows urgency. But the claim
+that replaced it was too weak. It took the device's word, and any stop ended it.
+
+| Claim | Reads caught, of 595 in which a record was changed to pass `--max-age` and hide the urgent version |
+|---|---|
+| Status has named the urgent version since the last start | None, by its construction |
+| **That, or the release is in the device's cache, or the device has relayed it** | 539 |
+
+The claim now also lasts across restarts, unless a fault may have kept the release from the disk. Failing `--max-age` on any version that only a heartbeat has named was
+not tried. It would raise an alarm for each routine release that a budget or a slow beam delays.
+
+| Excuse | Was | Is |
+|---|---|---|
+| `device adopt` | Any earlier pair of fast clocks | Not clocks that a wipe has erased |
+| "Input/output error" | Any upgrade of either issuer machine, half of which cut no power | Only a command that was running when its own machine's power was cut |
+
+Two further complaints, both in CI's own commands, were the checker's faults.
+
+| Complaint | Cause | Outcome |
+|---|---|---|
+| `atomic_and_durable`, once | A start on a makeshift floor rightly withdrew a bundle. A restore replaced that floor before the checker had asked whether it was makeshift. | It now also asks before it replaces a floor. With that order of faults forced, it had 67 complaints and has none. |
+| `honest_age`, twice | A restore with the floor made the issuer forget a release. With a slow clock, the operator's next one had a lower version, and was rightly confirmed. | A release that was lost before the active one was published does not supersede it. |
+
+Nothing else in the checker or the explorer is looser than at 3f2bd40 without a cause in the journal or beside the code.
