@@ -158,8 +158,7 @@ earlier claim back. It ran 9ccc8344 eight times, and recorded each statement's h
 |---|---|---|
 | 3 of 6 runs in the yard | 14 | A heartbeat that named its version. No release that showed it to be urgent had been delivered |
 | 0 of 1 with `--bucket` | 0 | |
-| 1 of 1 with `--remote` | 2 | The same |
-| | 1 | The same when the command began. The release came while it ran |
+| 1 of 1 with `--remote` | 3 | A heartbeat when the command began. By its log or its frames, it verified the release only during the command or after it |
 
 So the guess was right, and that claim asked for more than a device can know. The manual could be read to promise as much, and now says that only a release shows urgency. But the claim
 that replaced it was too weak. It took the device's word, and any stop ended it.
@@ -177,11 +176,12 @@ not tried. It would raise an alarm for each routine release that a budget or a s
 | `device adopt` | Any earlier pair of fast clocks | Not clocks that a wipe has erased |
 | "Input/output error" | Any upgrade of either issuer machine, half of which cut no power | Only a command that was running when its own machine's power was cut |
 
-Two further complaints, both in CI's own commands, were the checker's faults.
+Three further complaints, all in runs as short as CI's, were the checker's faults.
 
 | Complaint | Cause | Outcome |
 |---|---|---|
 | `atomic_and_durable`, once | A start on a makeshift floor rightly withdrew a bundle. A restore replaced that floor before the checker had asked whether it was makeshift. | It now also asks before it replaces a floor. With that order of faults forced, it had 67 complaints and has none. |
-| `honest_age`, twice | A restore with the floor made the issuer forget a release. With a slow clock, the operator's next one had a lower version, and was rightly confirmed. | A release that was lost before the active one was published does not supersede it. |
+| `honest_age`, twice | A restore with the floor made the issuer forget a release. With a slow clock, the operator's next one had a lower version, and was rightly confirmed. | A release that was lost before the active one was published does not supersede it. A second reader narrowed that to one fault that takes both data and spare, with no bucket. |
+| `conflicts_are_loud`, once | An issuer published urgently 0.6 s after its rebuild. Devices then reported the urgent release that it had forgotten, and it rightly showed a conflict. | Only such late news is excused. The alarm must still be gone at the end. |
 
 Nothing else in the checker or the explorer is looser than at 3f2bd40 without a cause in the journal or beside the code.

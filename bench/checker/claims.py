@@ -216,6 +216,15 @@ def merges_keep_urgent(history: History) -> Faults:
 
 
 def conflicts_are_loud(history: History) -> Faults:
+    def is_late_news(shown: Event) -> bool:
+        """Devices report a revocation that the issuer has forgotten only once the operator's release has displaced it."""
+        before = (one for one in history.of["unprepared"] if one["cls"] == shown["cls"])
+        known = {version for one in before for version in (one["version"], *one["losers"])}
+        urgent = {one["version"] for one in history.of["signed"] if one["cls"] == shown["cls"] and one["urgent"]}
+        are_new = bool(shown["losers"]) and set(shown["losers"]) <= urgent - known
+        has_won = any((one["cls"], one["version"]) == (shown["cls"], shown["version"]) for one in history.acked)
+        return are_new and has_won and shown["is_otherwise_sound"] and history.doubts.has_had_mishap(shown)
+
     knowledge, acked = history.knowledge, group(history.acked, "cls")
     for shown in (shown for shown in history.of["merged"] if not (shown["code"] and shown["is_doubted"])):
         earlier = [publish for publish in acked[shown["cls"]] if publish["t1"] < shown["t0"]]
@@ -228,7 +237,7 @@ def conflicts_are_loud(history: History) -> Faults:
     for shown in history.of["verdict"]:
         if shown["code"] or shown["is_doubted"]:
             yield "status fails after the operator has done what it asks", shown
-    for shown in (shown for shown in history.of["prepared"] if shown["is_doubted"]):
+    for shown in (shown for shown in history.of["prepared"] if shown["is_doubted"] and not is_late_news(shown)):
         yield "a class is still in doubt after the operator has published it", shown
     for same in group(history.of["republished"], "cls").values():
         if len(same) > len(history.of["device"]):
@@ -287,10 +296,11 @@ def honest_age(history: History) -> Faults:
 
     def was_forgotten_before(publish: Event, read: Event) -> bool:
         """Whether the issuer lost every record of it, and then made the active bundle. A slow clock gives that a lower version."""
-        if not (active := history.submitted.get((read["cls"], read["sha"]))):
+        if history.knowledge.has_bucket or not (active := history.submitted.get((read["cls"], read["sha"]))):
             return False
-        losses = ([one for one in history.of[kind] if one["node"] == active["node"]] for kind in ("floor-replaced", "data-changed"))
-        return all(any(publish["t0"] < one["t1"] < active["t0"] for one in some) for some in losses)
+        data = {one["t0"] for one in history.of["data-changed"] if one["node"] == active["node"]}
+        both = (one for one in history.of["floor-replaced"] if one["node"] == active["node"] and one["t0"] in data)
+        return any(publish["t0"] < one["t1"] < active["t0"] for one in both)
 
     # The checker only sees that the spare of a clock is gone. That excuses a device only if a fault took it.
     lost_clocks = [

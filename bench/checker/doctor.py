@@ -40,6 +40,8 @@ def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
         history.releases[file["cls"], newest["version"], file["sha"]],
     )
     accepted = publish | {"code": 0, "version": newest["version"] + 1, "replied_sha": publish["sha"]}
+    # The run's last publication may have met an outage, which would excuse some of the lies.
+    accepted["flags"] = [flag for flag in publish["flags"] if flag != "--without-store"]
     damage = {"kind": "damage", "node": file["node"], "cls": file["cls"], "sha": NOBODYS}
     ready = {"kind": "ready", "node": file["node"]}
     growth = history.of["growth"][0]
@@ -74,6 +76,10 @@ def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     yield (claims.conflicts_are_loud, "on a conflict", [*apart, urgent | {"node": ISSUER}, rival, merged])
     yield claims.conflicts_are_loud, "done what it asks", [newest | {"code": 1}]
     yield (claims.conflicts_are_loud, "still in doubt", [newest | {"kind": "prepared", "is_doubted": True}])
+    in_conflict = at(3, newest | {"kind": "prepared", "is_doubted": True, "version": accepted["version"], "losers": [1]})
+    late = [at(1, accepted), release | {"version": 1, "urgent": 1}, at(1, {"kind": "floor-replaced", "node": ISSUER})]
+    yield claims.conflicts_are_loud, "still in doubt", [*late, at(0, in_conflict | {"kind": "unprepared"}), in_conflict]
+    yield claims.conflicts_are_loud, "still in doubt", [*late, in_conflict | {"is_otherwise_sound": False}]
     yield claims.atomic_and_durable, "gone", [at(1, file | {"sha": None})]
     makeshift = {"kind": "makeshift", "node": file["node"], "t0": last, "t1": last + 2}
     yield claims.atomic_and_durable, "gone", [makeshift, at(1, file | {"sha": None})]
@@ -89,8 +95,8 @@ def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     floor_lost, data_lost = (at(2, {"kind": kind, "node": publish["node"]}) for kind in ("floor-replaced", "data-changed"))
     confirmed = at(5, status | {"confirmed_age_s": 0.5})
     yield claims.honest_age, "superseded", [at(1, accepted), floor_lost, data_lost, confirmed]
-    for lost_alone in (floor_lost, data_lost):
-        yield claims.honest_age, "superseded", [at(1, accepted), lost_alone, at(3, publish), confirmed]
+    for losses in [[floor_lost], [data_lost], [floor_lost, at(3, data_lost)]] + [[floor_lost, data_lost]] * history.knowledge.has_bucket:
+        yield claims.honest_age, "superseded", [at(1, accepted), *losses, at(4, publish), confirmed]
     yield claims.honest_age, "issue time", [release | {"issued": publish["t1"] + 1}]
     fresh = status | {"node": "new-c", "max_age_s": 30, "confirmed_age_s": 1, "daemon": "running", "is_earlier": False}
     yield claims.honest_max_age, "lately confirmed", [fresh | {"confirmed_age_s": 31}]

@@ -146,7 +146,7 @@ class OfficeFaults(Faults):
     def drill(self, play: Callable[[str], None], cls: str) -> None:
         """Plays one, and notes what each machine says of its class once they agree, or have had the time to."""
         # Each machine looks, so that none notices an earlier mishap in the middle of the drill.
-        standings = [office.standing(office.status(), cls) for office in self.offices]
+        standings = [office.standing(office.note_status("unprepared", [cls]), cls) for office in self.offices]
         if any(standing["is_doubted"] for standing in standings):
             self.machine.publish_again(cls, self.rng)
         self.deliver(self.machine, cls, urgent=False)

@@ -206,12 +206,20 @@ class Office(Machine):
         is_doubted = not shown or not is_sound or bool(shown.get("conflict") or shown.get("lapsed"))
         return {"version": shown and shown["version"], "is_doubted": is_doubted}
 
-    def note_status(self, kind: str, classes: list[str]) -> None:
+    @staticmethod
+    def conflict(status: dict[str, Any], cls: str) -> Event:
+        """The losers of a class's conflict, and whether those are all that is wrong with it."""
+        shown: Event = next((shown for shown in status["classes"] if shown["class"] == cls), {})
+        losers = [loser["version"] for loser in (shown.get("conflict") or {}).get("losers", [])]
+        without = status | {"classes": [one | {"conflict": None} for one in status["classes"]]}
+        return {"losers": losers, "is_otherwise_sound": not Office.standing(without, cls)["is_doubted"]}
+
+    def note_status(self, kind: str, classes: list[str]) -> dict[str, Any]:
         began, status = time.time(), self.status()
         for cls in classes:
-            self.record.add(
-                kind, began, node=self.name, cls=cls, code=status["code"], said=status["said"], **self.standing(status, cls)
-            )
+            fields = self.standing(status, cls) | self.conflict(status, cls)
+            self.record.add(kind, began, node=self.name, cls=cls, code=status["code"], said=status["said"], **fields)
+        return status
 
     def classes_in_doubt(self, classes: list[str]) -> Iterator[str]:
         status = self.status()
