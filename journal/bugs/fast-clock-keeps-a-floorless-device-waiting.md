@@ -29,3 +29,13 @@
   A third model's reading agrees: the two runs give a listening device the same inputs.
 - **A clock that was over a day fast** is believed again after two heartbeats, which took 65 s in the second script's control. It is not believed if the device has heard
   a date that is over a minute later than the clock's new reading, since [such a date refutes the step](../clocks.md#a-second-reading-of-those-two-runs). An issuer that was once 90 s fast is enough.
+- **No fix is possible for that either.** A truck whose clock is right hears a heartbeat that a relay has held for two days less 90 s. Its clock is then set two days back, and the
+  relay goes on two days late. It has the same inputs as the script's truck, and today it keeps the right time and refuses the replays.
+  `two_fast_clocks_that_are_put_right_look_just_like_a_right_one_that_is_put_back_beside_a_slow_relay` runs both on the real clock.
+
+  | Option | What it does to the second truck |
+  |---|---|
+  | Let a date refute the step only if it is an hour later, and not a minute | It takes the replays for fresh, and that test fails. The clock's exhaustive tests do not notice. |
+  | Go back only as far as the refuting date | By reasoning, it takes the replays for fresh 90 s later. |
+  | Give the date up when a heartbeat with a higher counter has an earlier time | By reasoning, the same, if the issuer's clock was put back by 90 s two days ago. It would also need the script's truck to hear a heartbeat within those 90 s. |
+  | Believe the step for freshness, and keep the old time for ages | By reasoning, its ages are right, but without its floor it activates a bundle that was revoked in those two days. |

@@ -279,6 +279,21 @@ fn a_fast_clock_that_is_put_right_looks_just_like_a_right_one_that_is_put_back_b
 }
 
 #[test]
+fn two_fast_clocks_that_are_put_right_look_just_like_a_right_one_that_is_put_back_beside_a_slow_relay() {
+    let story = |delay_ms| {
+        let first = [Hear(delay_ms - 90 * SECOND), Step(-48 * HOUR), Restart(SECOND)];
+        [&first[..], &[Pass(100 * SECOND), Hear(delay_ms)].repeat(3)].concat()
+    };
+    let live = after(World { true_ms: START_MS - 48 * HOUR, ..World::new(true, 0) }, &story(0));
+    let replayed = after(World::new(true, 0), &story(48 * HOUR));
+    assert_eq!((live.now.wall_ms, live.heard_ms), (replayed.now.wall_ms, replayed.heard_ms));
+    assert_eq!(live.clock.saved(live.now.uptime), replayed.clock.saved(replayed.now.uptime));
+    assert!(live.heard_ms > live.started_ms && replayed.heard_ms < replayed.started_ms);
+    assert!(!replayed.clock.is_after_start(Timestamp::from_unix_ms(replayed.heard_ms)));
+    assert_eq!(replayed.time_ms(), Some(replayed.true_ms));
+}
+
+#[test]
 fn heartbeats_keep_pace_although_a_second_issuer_with_another_clock_signs_between_them() {
     let mut world = after(World::new(true, -90 * SECOND), &[Pass(60 * SECOND)]);
     let mut is_fresh = |behind_ms| {
