@@ -1,6 +1,7 @@
 # A device forgot a revocation that it had heard of
 
-- **Scripts:** `rotation_hides_known_revocation_from_max_age`, `repeat_of_revoked_bundle_hides_known_revocation`, `thiefs_announcements_outlast_revoke`
+- **Scripts:** `rotation_hides_known_revocation_from_max_age`, `repeat_of_revoked_bundle_hides_known_revocation`, `dropped_class_forgets_known_revocation`,
+  `thiefs_announcements_outlast_revoke`
 - **Found by:** The checker's claim `honest_max_age`, and then a model that listed the ways in which a release leaves the catalog.
 - **How it showed:** `--max-age` passed, and `bundle_outdated` was 0, with the revoked bundle active.
 - **Cause:** Status looked only at the releases that the device could still fetch. The first fix kept a number in memory until any release came.
@@ -28,7 +29,8 @@
 | **The release's own file, which is simply not removed** | It needs no write and no format. It is signed, and the scrub mends it. |
 
 Keeping only one release for a class failed on a full disk: a later epoch's replaced the stored one before it had been written. Within
-an epoch, the superseded release stays as the fallback.
+an epoch, the superseded release stays as the fallback. Keeping them only while the class is taken failed too, as a model that tested the fix
+found: the revoked bundle comes back from the cache when the class is taken again.
 
 ## When it ends
 

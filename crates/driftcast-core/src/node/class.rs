@@ -125,7 +125,6 @@ impl Class {
         let Self { takes, carried, in_between, .. } = Self::new(self.name.clone(), config);
         if takes != self.takes {
             (self.takes, self.carried, self.in_between) = (takes, carried, in_between);
-            self.revocations = Revocations::default();
             self.newest.clone().inspect(|newest| self.note_revocation(newest));
         }
     }
@@ -265,7 +264,7 @@ impl Class {
         if self.newest.as_ref().is_some_and(|newest| newest.retires) {
             self.history = History::default();
         }
-        self.active.iter().for_each(|active| self.revocations.settle(active.decision()));
+        self.revocations.settle(self.last_decision());
         self.history.follow(self.releases().chain(self.in_between.others()).cloned().collect(), self.newest.as_ref());
         let is_held = held_in(holdings);
         let given = self.history.releases().filter(|it| trust.upholds(it) && it.payloads().any(is_held));
@@ -293,15 +292,23 @@ impl Class {
     /// The highest urgent version that the device has heard of, unless the active decision is as late. A release that
     /// only repeats an earlier decision does not end that, since its signer may never have heard of the revocation.
     pub fn missing_urgent(&self) -> Option<Version> {
-        self.targets().map(|it| it.urgent).chain(self.revocations.highest()).max().filter(|it| self.lacks_urgent(*it))
+        let heard = self.revocations.highest().filter(|_| self.takes);
+        self.targets().map(|it| it.urgent).chain(heard).max().filter(|it| self.lacks_urgent(*it))
     }
 
-    /// Remembers the urgent version of `release`, unless it only signs again what the device has already gone past.
+    /// Remembers the urgent version of `release`, unless it only signs again what the device has already gone past. A
+    /// class that is no longer taken counts too, since its last bundle comes back if it is taken again.
     pub fn note_revocation(&mut self, release: &Release) {
         let is_passed = self.bounds.iter().any(|bound| bound.place().succeeds(&release.place()));
-        if self.takes && self.lacks_urgent(release.urgent) && !is_passed {
+        if (self.takes || self.floor.is_some()) && release.urgent > self.last_decision() && !is_passed {
             self.revocations.hear(release);
         }
+    }
+
+    /// The decision of the release that is active, or was so last.
+    fn last_decision(&self) -> Version {
+        let floors = self.bounds.iter().find(|bound| self.floor == Some(bound.version));
+        self.active.as_ref().or(floors).map_or(Version::NONE, |release| release.decision())
     }
 
     /// Forgets what replaced keys have said of the class, if the device has no bundle of it and none to fetch. A delegate

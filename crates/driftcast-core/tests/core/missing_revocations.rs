@@ -90,6 +90,22 @@ fn it_outlasts_a_root_after_its_check_has_failed() {
 }
 
 #[test]
+fn it_outlasts_a_time_in_which_the_class_is_not_taken() {
+    for restarts in [false, true] {
+        let Warned { mut signer, mut truck, deny, .. } = warned();
+        truck.hear_statement(&signer.rotate(&[]));
+        for (classes, missing) in [(Some([name("maps")].into()), None), (None, Some(deny.release.version))] {
+            truck.config.classes = classes.clone();
+            truck.node.take_classes(truck.now, classes);
+            truck.work();
+            restarts.then(|| truck.restart());
+            assert_eq!(truck.status("list").missing_urgent_version, missing);
+        }
+        assert_missing(&mut truck, Some(&deny));
+    }
+}
+
+#[test]
 fn it_outlasts_a_routine_release_that_leaves_it_out_until_that_is_active() {
     for (rotates_first, rotates_last) in [(false, false), (false, true), (true, false)] {
         let Warned { mut unaware, mut truck, deny, .. } = warned();
