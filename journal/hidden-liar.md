@@ -1,9 +1,5 @@
 # A liar that the holder cannot hear
 
-**This bug is open.** The fix below is commit 153340dc, "Send slices to a device that a hidden liar leaves no room for full frames", and it was taken out again with its tests.
-With it, seed 2 of `stacks` passed a ceiling: the revocation's T99 went from 2.31 to 3.04 s, against 3, its C99 from 0.81 to 1.58 s, and the 6 MB from 388 to 463 s.
-Seed 3 passed all three ceilings, with 3.20, 2.17 and 553 s. Seeds 1, 4 and 5 were no slower. The cause was not traced. The fix has not run against 3f2bd40, the fault scripts or a fuzzer. It should be the next thing to land.
-
 Times are simulated seconds, with carrier sense and 20% loss. A truck hears a holder and a liar that has a tenth of the air. "Never"
 means not in ten minutes.
 

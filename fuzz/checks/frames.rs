@@ -4,7 +4,7 @@ use arbitrary::Arbitrary;
 use driftcast_core::Version;
 use driftcast_core::node::{LinkConfig, LinkId, LinkKind};
 use driftcast_core::wire::fountain::Subscription;
-use driftcast_core::wire::{LeafMap, Part, Priority, Request};
+use driftcast_core::wire::{LeafMap, Part, Priority, Request, slice};
 
 use super::scene::{Referee, SCENE};
 use super::support::station::{RADIO, Station};
@@ -33,6 +33,14 @@ enum Step {
         link: u8,
         frame: u16,
         edits: Vec<Edit>,
+    },
+    /// A genuine frame in slices, each with its edit.
+    Sliced {
+        link: u8,
+        frame: u16,
+        name: u8,
+        needed: u8,
+        edits: Vec<Option<Edit>>,
     },
     /// Chance would never find a payload's tag.
     Request {
@@ -73,6 +81,12 @@ pub fn frames(data: &[u8]) {
                 (0..count.into()).for_each(|next| receive(link, &pick(&SCENE.frames, first.wrapping_add(next))[..]));
             }
             Step::Edited { link, frame, edits } => receive(link, &edited(&pick(&SCENE.frames, frame)[..], &edits)),
+            Step::Sliced { link, frame, name, needed, edits } => {
+                let slices = slice::cut(&pick(&SCENE.frames, frame)[..], [name; 4], usize::from(needed % 20));
+                for (slice, edit) in slices.into_iter().flatten().zip(edits) {
+                    receive(link, &edited(&slice, edit.as_slice()));
+                }
+            }
             Step::Request { link, payload, urgent, senders, block, needs, window, stretches } => {
                 let payloads: Vec<_> = SCENE.releases.iter().flat_map(|release| release.payloads()).collect();
                 let (tag, mut frame) = (pick(&payloads, payload).id.tag(), Vec::new());

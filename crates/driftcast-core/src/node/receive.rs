@@ -18,7 +18,12 @@ use crate::{Now, Uptime};
 const MAX_PARTS: usize = 24;
 
 /// Takes in one frame. Returns [`Traffic::Urgent`] if it brought something urgent that was new and passed its check.
-pub fn take_in(state: &mut State, link: &mut Link, chains: &mut Chains, clocks: Now, mut frame: &[u8]) -> Traffic {
+pub fn take_in(state: &mut State, link: &mut Link, chains: &mut Chains, clocks: Now, frame: &[u8]) -> Traffic {
+    let traffic = take_parts(state, link, chains, clocks, frame);
+    link.take_joined().map_or(traffic, |joined| traffic.max(take_parts(state, link, chains, clocks, &joined)))
+}
+
+fn take_parts(state: &mut State, link: &mut Link, chains: &mut Chains, clocks: Now, mut frame: &[u8]) -> Traffic {
     // No honest frame has two shards, so only the first is worked on.
     let mut first_shard = Some(chains);
     let (now, earlier, mut traffic) = (clocks.uptime, state.agenda.new_statements().len(), Traffic::Ordinary);

@@ -15,7 +15,7 @@ const VECTOR_BYTES: usize = 64;
 
 /// One coefficient for each source symbol, none of them zero. The digest differs from release to release: with the
 /// same coefficients again, a later leaf would only repeat an earlier one.
-pub(super) fn coefficients(digest: &Digest, leaf: u32, symbols: u32) -> impl Iterator<Item = u8> {
+pub(crate) fn coefficients(digest: &Digest, leaf: u32, symbols: u32) -> impl Iterator<Item = u8> {
     let draw =
         move |counter: u8| hash::cut::<32>(&[b"driftcast coefficients\0", digest, &leaf.to_le_bytes(), &[counter]]);
     (0..=u8::MAX).flat_map(draw).map(|byte| byte.max(1)).take(symbols as usize)
@@ -35,7 +35,7 @@ pub(crate) fn add_scaled(sum: &mut Symbol, term: &Symbol, factor: u8) {
 }
 
 /// Makes the leaves of one payload.
-pub(super) struct Encoder {
+pub(crate) struct Encoder {
     digest: Digest,
     symbol_size: usize,
     source: Vec<Symbol>,

@@ -2,6 +2,7 @@
 
 pub mod fountain;
 mod hints;
+pub mod slice;
 
 use serde::Serialize;
 
@@ -69,6 +70,10 @@ pub enum Part<'a> {
     },
     /// What a wire's peer needs for its own beam's fountain.
     Subscription(fountain::Subscription),
+    /// A coded piece of a longer frame.
+    Slice(slice::Slice<'a>),
+    /// Only short frames may be reaching the sender, so it asks for slices.
+    Chopped,
     /// Padding, or a part of a later format.
     Skipped,
 }
@@ -115,6 +120,8 @@ impl<'a> Part<'a> {
                     fountain::SUBSCRIPTION => encoding::take(&mut body).map(Self::Subscription),
                     PIECE => Some(Self::Piece(body)),
                     SHARD => Shard::parse(body).map(Self::Shard),
+                    slice::SLICE => slice::Slice::parse(body).map(Self::Slice),
+                    slice::CHOPPED => Some(Self::Chopped),
                     _ => Some(Self::Skipped),
                 }
             }

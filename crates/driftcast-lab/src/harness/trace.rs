@@ -13,6 +13,7 @@ pub(super) fn describe(mut frame: &[u8]) -> String {
             Part::Head(head) => format!("Head({} B)", head.len()),
             Part::Piece(piece) => format!("Piece({} B)", piece.len()),
             Part::Shard(shard) => format!("Shard({}, {:?})", shard.point, shard.shape),
+            Part::Slice(slice) => format!("Slice({})", slice.number),
             Part::Branch { tag, branch } => {
                 format!(
                     "{}({}, {:?})",

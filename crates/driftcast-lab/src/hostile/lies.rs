@@ -52,6 +52,8 @@ pub enum Source {
     DripSymbols,
     /// As `SpareSymbols`, of the first block that was last asked for.
     AskedSymbols,
+    /// The claim that only short frames reach it. It is also the shortest part.
+    Chopped,
 }
 
 /// A change to a part. One that does not apply to its kind of part does nothing.
@@ -120,7 +122,7 @@ pub enum Edit {
 }
 
 impl Source {
-    pub const ALL: [Self; 21] = [
+    pub const ALL: [Self; 22] = [
         Self::Advert,
         Self::StaleAdvert,
         Self::FreshAdvert,
@@ -142,6 +144,7 @@ impl Source {
         Self::UsefulSymbols,
         Self::DripSymbols,
         Self::AskedSymbols,
+        Self::Chopped,
     ];
 
     /// The edits that do something to its parts.
@@ -149,6 +152,7 @@ impl Source {
     pub fn edits(self) -> &'static [Edit] {
         use Edit::*;
         match self {
+            Self::Chopped => &[Pad],
             Self::Advert | Self::StaleAdvert | Self::FreshAdvert => &[
                 NewNonce, NewDigest, NoInventory, NewestInventory, EmptyInventory, LastPage, GivesAll, GivesNothing,
                 NoHeartbeat, FutureHeartbeat, NoEpoch, NextEpoch, LacksAll, LacksNothing, Flip, Pad,

@@ -146,6 +146,7 @@ impl Mimic {
                 edits.iter().for_each(|edit| edit.alter_request(&mut request, self.labels, rng));
                 request.write(out);
             }
+            Source::Chopped => wire::slice::write_chopped(out),
             Source::Announcement if !victims.needs_data => return None,
             Source::Statement | Source::OldStatement | Source::Announcement | Source::DripStatement => {
                 let release = match source {

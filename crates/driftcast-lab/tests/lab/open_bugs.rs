@@ -7,7 +7,7 @@ use driftcast_lab::liar::{Arena, scripted};
 use driftcast_lab::scenario::{Behaviour, HostileSpec};
 
 /// Writes past the test harness, which would hide the output of a test that passes.
-fn expect_failure(name: &str, failure: Option<String>) {
+pub fn expect_failure(name: &str, failure: Option<String>) {
     let verdict =
         failure.map_or("holds, though it is expected to fail".into(), |it| format!("fails as expected. {it}"));
     let _ = writeln!(std::io::stderr(), "{name}: {verdict}");

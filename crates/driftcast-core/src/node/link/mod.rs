@@ -257,6 +257,8 @@ impl Link {
                 shared.hear_advert(cx, advert);
             }
             (Driver::Shared(shared), Part::Request(request)) => shared.hear_request(cx, request),
+            (Driver::Shared(shared), Part::Slice(slice)) => shared.hear_slice(slice),
+            (Driver::Shared(shared), Part::Chopped) => shared.hear_of_chop(now),
             (Driver::Peer(peer), Part::Branch { tag, branch }) if branch.has_symbols => peer.hear_branch(cx, *tag),
             (Driver::Peer(peer), Part::PeerState(state)) => {
                 peer.hear_state(cx, *state);
@@ -268,6 +270,12 @@ impl Link {
             (Driver::Peer(peer), Part::Request(request)) => peer.hear_request(cx, request),
             _ => {}
         }
+    }
+
+    /// The longer frame that the last one has completed, if that was a slice.
+    #[inline]
+    pub fn take_joined(&mut self) -> Option<Vec<u8>> {
+        if let Driver::Shared(shared) = &mut self.driver { shared.take_joined() } else { None }
     }
 
     /// Symbols have come by this link that passed their check and were new.

@@ -91,7 +91,7 @@ impl Adverts {
         self.beacon_at.take().inspect(|_| self.timer.reset(now)).is_some()
     }
 
-    pub fn hear(&mut self, now: Uptime, view: View<'_>, heard: &Advert, timers: &mut Timers) {
+    pub fn hear(&mut self, now: Uptime, view: View<'_>, heard: &Advert, speaks_for_itself: bool, timers: &mut Timers) {
         if !advert::is_consistent(view.catalog, heard) {
             if let Some(mut page) = heard.inventory.clone() {
                 // Another fleet's classes would always seem to be news.
@@ -109,7 +109,7 @@ impl Adverts {
             timers.hear_equal(now, heard.nonce);
         }
         let stands_in = || advert::stands_in(view, heard, timers.timing.config.mtu, self.pages.next());
-        if self.timer.due_at().is_none() || !stands_in() {
+        if speaks_for_itself || self.timer.due_at().is_none() || !stands_in() {
             return;
         }
         // The deadline is for the whole inventory.

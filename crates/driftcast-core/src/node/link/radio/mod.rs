@@ -7,6 +7,7 @@ mod answers;
 mod asker;
 mod capsules;
 pub mod choice;
+mod chop;
 mod frontier;
 pub mod governor;
 pub mod group;
@@ -14,7 +15,9 @@ pub mod jam;
 pub mod labels;
 mod meter;
 pub mod newcomer;
+mod outsider;
 mod serving;
+mod slices;
 pub mod tenure;
 mod turns;
 
@@ -23,10 +26,13 @@ use fastrand::Rng;
 use self::adverts::Adverts;
 use self::answers::Answers;
 use self::asker::Asker;
+use self::chop::Chop;
 use self::frontier::Frontier;
 use self::governor::{Governor, Talk};
 use self::meter::Radio;
+use self::outsider::Outsider;
 use self::serving::gate;
+use self::slices::{Joiners, Slicer};
 use self::tenure::Offer;
 use super::budget::upkeep::Detail;
 use super::outbox::{Next, Outbox};
@@ -37,6 +43,7 @@ use super::{Allowance, Context, LinkConfig, LinkId, Path, Silence, Traffic, adve
 use crate::Uptime;
 use crate::node::agenda::News;
 use crate::statement::{Kind, Statement};
+use crate::wire::slice::{Slice, write_chopped};
 use crate::wire::{self, Advert, Priority, Request};
 
 /// A device that has come into company needs this many rounds to tell whether the link is quiet.
@@ -51,6 +58,10 @@ pub struct Shared {
     radio: Radio,
     governor: Governor,
     frontier: Frontier,
+    chop: Chop,
+    outsider: Outsider,
+    slicer: Slicer,
+    joiners: Joiners,
     config: LinkConfig,
     path: Path,
     leaving: Option<Leaving>,
@@ -86,6 +97,10 @@ struct Frame {
     requests: usize,
     has_foreign_request: bool,
     is_served: bool,
+    /// Whether its advert shows that its sender knows something else than this device.
+    differs: bool,
+    has_slice: bool,
+    joined: Option<Vec<u8>>,
 }
 
 impl Shared {
@@ -99,6 +114,10 @@ impl Shared {
             radio: Radio::new(config),
             governor: Governor::default(),
             frontier: Frontier::default(),
+            chop: Chop::default(),
+            outsider: Outsider::default(),
+            slicer: Slicer::default(),
+            joiners: Joiners::default(),
             config,
             path: Path::default(),
             leaving: None,
@@ -134,6 +153,7 @@ impl Shared {
         if !self.radio.heard(now, frame.len(), airtime_us) {
             return;
         }
+        self.chop.hear(now, frame.len(), airtime_us, &self.timers.timing);
         self.count_carried(now, airtime_us, is_symbols);
         if !is_symbols {
             let airtime_us = (airtime_us as f64 * self.radio.deafness()) as u64;
@@ -178,6 +198,25 @@ impl Shared {
         self.outbox.statements.overhear(now, is_head, piece, &mut self.timers);
     }
 
+    /// No honest frame has two slices, so only the first is worked on.
+    pub fn hear_slice(&mut self, slice: &Slice<'_>) {
+        if !std::mem::replace(&mut self.frame.has_slice, true) {
+            self.frame.joined = self.joiners.add(slice);
+        }
+    }
+
+    #[inline]
+    pub fn take_joined(&mut self) -> Option<Vec<u8>> {
+        self.frame.joined.take()
+    }
+
+    /// The frame's sender is chopped. That matters only if one of the two has something that the other wants.
+    pub fn hear_of_chop(&mut self, now: Uptime) {
+        if self.frame.differs || self.frame.is_served || self.asker.waits().is_some() {
+            self.slicer.hear_of_chop(now, &self.timers.timing);
+        }
+    }
+
     /// Symbols have come that passed their check and were new.
     pub fn hear_symbols(&mut self, cx: &Context<'_>, arrival: Arrival) {
         // Padding a frame must not make its sender seem better.
@@ -198,7 +237,7 @@ impl Shared {
         if self.frame.nonce.is_some() {
             return;
         }
-        self.frame.nonce = Some(heard.nonce);
+        (self.frame.nonce, self.frame.differs) = (Some(heard.nonce), !advert::is_consistent(cx.view.catalog, heard));
         if heard.is_current {
             self.frontier.forget(heard.nonce);
         }
@@ -208,6 +247,13 @@ impl Shared {
             cx.effects.met(now, cx.view, heard);
         }
         self.timers.backoff.hear_crowd(now, heard.crowd.into(), &timing);
+        let may_give = match self.frame.differs {
+            true => !advert::is_only_behind(cx.view.catalog, heard),
+            false => heard.is_current && self.asker.waits().is_some(),
+        };
+        if may_give {
+            self.outsider.hear(now, heard.crowd, self.timers.others(), &timing);
+        }
         if is_new && heard.is_arrival() {
             self.timers.backoff.meet(heard.nonce);
         }
@@ -231,7 +277,13 @@ impl Shared {
         if holds_back {
             self.outbox.statements.forgo_repeats();
         }
-        self.adverts.hear(now, cx.view, heard, &mut self.timers);
+        self.adverts.hear(now, cx.view, heard, self.speaks_for_itself(now), &mut self.timers);
+    }
+
+    /// Whether no neighbour's advert or request can stand in for this device's own. It would not ask for slices, or a
+    /// holder may not hear it.
+    fn speaks_for_itself(&self, now: Uptime) -> bool {
+        self.chop.is_on(now) || (self.outsider.is_near(now) && !self.asker.is_receiving())
     }
 
     pub fn hear_request(&mut self, cx: &mut Context<'_>, request: &Request) {
@@ -246,7 +298,7 @@ impl Shared {
         // On a quiet link there is room for both, and the holder may not hear that neighbour. A crowd that arrives all
         // at once only sounds quiet, since its frames collide.
         let is_room = self.timers.is_quiet && self.listened_at <= cx.now && request.priority == Priority::Urgent;
-        if !self.frame.has_foreign_request && !is_room {
+        if !self.frame.has_foreign_request && !is_room && !self.speaks_for_itself(cx.now) {
             self.frame.has_foreign_request = !self.asker.overhear(cx, request, &mut self.timers);
         }
         // An asker gets the best that this device has for it, and asks again when that is done.
@@ -308,6 +360,9 @@ impl Shared {
 
     #[inline]
     pub fn send_at(&self, allowance: Allowance) -> Option<Uptime> {
+        if self.slicer.is_due(&self.timers.timing, allowance) {
+            return Some(Uptime(0));
+        }
         let gate = gate(&self.governor, &self.timers, allowance, self.seen_at);
         let outbox_at = self.outbox.send_at(&self.timers.timing, allowance, gate);
         self.report_at(allowance).into_iter().chain([outbox_at]).flatten().min()
@@ -351,6 +406,12 @@ impl Shared {
 
     pub fn poll(&mut self, cx: &mut Context<'_>, detail: Detail, out: &mut Vec<u8>) -> Traffic {
         let now = cx.now;
+        if !self.slicer.is_due(&self.timers.timing, cx.allowance) {
+            self.slicer.drop_waiting();
+        } else if let Some(traffic) = self.slicer.write_next(out) {
+            self.count_sent(now, out);
+            return traffic;
+        }
         if self.adverts.is_in_company(now) {
             self.asker.poll(cx, &mut self.timers);
         } else {
@@ -363,35 +424,48 @@ impl Shared {
         let (timing, gate) = (self.timers.timing, gate(&self.governor, &self.timers, cx.allowance, now));
         let next = self.outbox.poll(cx, &mut self.timers, is_advert || has_requests, gate, out);
         let is_shown = is_advert && self.adverts.is_shown() && !self.timers.is_on_battery;
-        let (traffic, charge) = match next {
+        let traffic = match next {
             Next::Nothing => return Traffic::Ordinary,
-            Next::Statements(traffic) => (traffic, Charge::Chatter(Talk::Answer)),
-            Next::Report => (self.write_report(cx, is_advert, detail, out), Charge::Chatter(Talk::Question)),
-            Next::Symbols { traffic, place, offer } => (traffic, self.count_own_symbols(now, place, offer, out.len())),
+            Next::Statements(traffic) | Next::Symbols { traffic, .. } => traffic,
+            Next::Report => self.write_report(cx, is_advert, detail, out),
         };
-        let bare_us = timing.config.airtime_us(out.len());
+        let bare_len = out.len();
         match next {
             Next::Statements(Traffic::Urgent) => capsules::add_to_answer(cx, timing.config.mtu, out),
             Next::Report if is_shown => capsules::add_to_advert(cx, timing.config.mtu, out),
             _ => {}
         }
+        let whole_us = timing.config.airtime_us(out.len());
+        // Slices cost several times as much, which a liar must not be able to take from a reserve.
+        let is_spent = cx.allowance.upkeep_bytes.is_some();
+        let airtime_us =
+            if is_spent { whole_us } else { self.slicer.cut(now, out, traffic, &timing, &mut self.timers.rng) };
+        let charge = match next {
+            Next::Symbols { place, offer, .. } => self.count_own_symbols(now, place, offer, bare_len, airtime_us),
+            Next::Statements(_) => Charge::Chatter(Talk::Answer),
+            Next::Report | Next::Nothing => Charge::Chatter(Talk::Question),
+        };
         if !out.is_empty() && !self.adverts.is_beaconing() {
-            let airtime_us = timing.config.airtime_us(out.len());
-            self.radio.sent(now, out.len());
-            self.count_carried(now, airtime_us, wire::starts_with_symbols(out));
+            self.count_sent(now, out);
+            let bare_us = timing.config.airtime_us(bare_len) * airtime_us / whole_us;
             self.leaving = Some(Leaving { charge, airtime_us, bare_us });
         }
         traffic
     }
 
-    fn count_own_symbols(&mut self, now: Uptime, place: usize, offer: Offer, len: usize) -> Charge {
+    fn count_sent(&mut self, now: Uptime, frame: &[u8]) {
+        self.radio.sent(now, frame.len());
+        self.count_carried(now, self.timers.timing.config.airtime_us(frame.len()), wire::starts_with_symbols(frame));
+    }
+
+    fn count_own_symbols(&mut self, now: Uptime, place: usize, offer: Offer, len: usize, airtime_us: u64) -> Charge {
         let timing = self.timers.timing;
-        let airtime_us = timing.config.airtime_us(len);
         self.count_service(now, place, len, airtime_us, true);
         let stream = &mut self.outbox.streams.all[place];
         self.governor.sent(now, stream.priority, airtime_us, &timing);
         // A hidden queue may drop most frames, so until an asker confirms them, each is of use by itself.
-        if self.radio.is_blind() && !stream.is_preferred(now) {
+        // A neighbour that is chopped misses whole spells of them.
+        if (self.radio.is_blind() && !stream.is_preferred(now)) || self.slicer.is_wanted(now) {
             stream.prove_in_full();
         }
         let (is_urgent, is_source) = (stream.priority == Priority::Urgent, self.timers.is_lone_source());
@@ -411,6 +485,11 @@ impl Shared {
         let (now, timing) = (cx.now, self.timers.timing);
         self.adverts.write(now, cx.view, is_advert || self.asker.is_retrying(now), detail, &mut self.timers, out);
         let traffic = self.asker.write(cx, &mut self.timers, self.adverts.is_in_company(now), out);
+        if self.chop.is_on(now) {
+            let len = out.len();
+            write_chopped(out);
+            out.truncate(if out.len() > timing.config.mtu { len } else { out.len() });
+        }
         self.outbox.charge_report(cx, &timing, out.len());
         traffic
     }

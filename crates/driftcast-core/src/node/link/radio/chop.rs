@@ -1,0 +1,66 @@
+//! Whether a device is *chopped*: short frames come so often that no full frame fits between them.
+//!
+//! A sender that hears those frames waits its turn, and their sender then waits for it. One that cannot hear them loses
+//! every full frame, although they may take only a few percent of the air. The device cannot tell which is the case, so
+//! it says that it is chopped, and its neighbours send it [slices](super::slices).
+
+use crate::Uptime;
+use crate::node::link::tuning::Timing;
+
+/// The air is judged once in this many rounds, and a verdict stands for the second number of those periods.
+const PERIOD_ROUNDS: u64 = 4;
+const VERDICT_PERIODS: u64 = 4;
+/// An honest crowd sounds the same while it asks for something new, so the verdict must have stood for this long.
+const GRACE_US: u64 = 20_000_000;
+/// A gap is too short if it holds less than this many full frames, since most of them then miss it.
+const GAP_FRAMES: f64 = 1.5;
+/// Frames with gaps of less than this many times their own airtime show a busy link, where slices would only add load.
+const BUSY_AIRTIMES: u64 = 4;
+/// Short gaps must fill one part in this many of the time. Few are seen while the hidden sender is at work.
+const CHOPPED_PARTS: u64 = 16;
+/// Long frames that fill one part in this many bring more than slices would. A liar with a tenth of the air cannot feign that.
+const WHOLE_PARTS: u64 = 8;
+
+#[derive(Default)]
+pub struct Chop {
+    heard_at: Uptime,
+    period_from: Uptime,
+    /// The sums in this period of the gaps that were too short, and of the airtime of long frames.
+    gaps_us: u64,
+    long_us: u64,
+    /// By how many those gaps outnumber the longer ones. An honest crowd leaves both kinds, and its holders' slices would
+    /// drown each other out.
+    lead: i64,
+    since: Uptime,
+    until: Uptime,
+}
+
+impl Chop {
+    /// Counts a frame of `len` bytes that has arrived.
+    #[inline]
+    pub fn hear(&mut self, now: Uptime, len: usize, airtime_us: u64, timing: &Timing) {
+        let gap_us = now.since(std::mem::replace(&mut self.heard_at, now)).saturating_sub(airtime_us);
+        if 2 * len > timing.config.mtu {
+            self.long_us += airtime_us;
+        } else if gap_us as f64 >= GAP_FRAMES * timing.config.airtime_us(timing.config.mtu) as f64 {
+            self.lead -= 1;
+        } else if gap_us > BUSY_AIRTIMES * airtime_us {
+            (self.gaps_us, self.lead) = (self.gaps_us + gap_us, self.lead + 1);
+        }
+        let (elapsed_us, period_us) = (now.since(self.period_from), PERIOD_ROUNDS * timing.round_us());
+        if elapsed_us < period_us {
+            return;
+        }
+        if WHOLE_PARTS * self.long_us > elapsed_us {
+            self.until = now;
+        } else if self.lead > 0 && CHOPPED_PARTS * self.gaps_us > elapsed_us {
+            self.since = if now < self.until { self.since } else { now };
+            self.until = now + VERDICT_PERIODS * period_us;
+        }
+        (self.period_from, self.gaps_us, self.long_us, self.lead) = (now, 0, 0, 0);
+    }
+
+    pub fn is_on(&self, now: Uptime) -> bool {
+        now < self.until && now.since(self.since) > GRACE_US
+    }
+}
