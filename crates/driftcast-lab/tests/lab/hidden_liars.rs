@@ -30,15 +30,19 @@ fn repeating(parts: &[Source], after_ms: u32) -> HostileSpec {
 
 /// The seconds that `t1` needs for a step of `len` bytes from `t0`, or infinity for over ten minutes. The liar is `t2`,
 /// and those `near` it hear each other.
-fn time_s((rate_bps, mtu, frame_overhead): Radio, len: usize, liar: &HostileSpec, near: &str, seed: u64) -> f64 {
-    let mut rig = Rig::seeded(seed).trucks(3);
+fn time_s(radio: Radio, len: usize, liar: &HostileSpec, near: &str, seed: u64) -> f64 {
+    time_in_s(Rig::seeded(seed), radio, (len, len < 1000 || seed % 2 == 1), liar, near)
+}
+
+fn time_in_s(rig: Rig, radio: Radio, (len, is_urgent): (usize, bool), liar: &HostileSpec, near: &str) -> f64 {
+    let (mut rig, (rate_bps, mtu, frame_overhead)) = (rig.trucks(3), radio);
     let radio = LinkSpec { rate_bps, mtu, frame_overhead, ..rig.spec.links["v2v"].clone() };
     let wire = LinkSpec { shared: Some(false), loss: 0.0, rate_bps: 100_000_000, ..radio.clone() };
     rig.spec.links = [("wire".into(), wire), ("v2v".into(), LinkSpec { access: Some(Access::Csma), ..radio })].into();
     rig.spec.stamp_bits = Some(8);
     rig.spec.hostile.push(HostileSpec { devices: "t2".into(), airtime: Some(0.1), ..liar.clone() });
     let list = [rig.preinstall("list", 70_000), rig.noise(len)].concat();
-    rig.publish_bytes("list", list.into(), len < 1000 || seed % 2 == 1);
+    rig.publish_bytes("list", list.into(), is_urgent);
     rig.begin_meeting("wire", "issuer t0", 5.0);
     // A liar that both hear comes with the holder, and any other has a head start.
     rig.wait(if near == "t0 t1" { START_S } else { 5.0 });
@@ -64,6 +68,17 @@ fn a_release_passes_between_a_hidden_liars_frames_where_no_full_frame_fits() {
 fn a_release_passes_between_the_shortest_frames_that_a_liar_can_send() {
     assert_promise(V2V, 100_000, &repeating(&[Source::Chopped], 0), 2);
     assert_promise(SENSORS, 600, &repeating(&[Source::Chopped], 0), 2);
+}
+
+#[test]
+fn a_holder_beside_a_liar_hears_of_a_truck_whose_adverts_are_too_long_for_the_gaps() {
+    for seed in 1..=2 {
+        let mut rig = Rig::seeded(seed);
+        (0..57).for_each(|class| drop(rig.preinstall(&format!("class-{class}"), 10)));
+        let time_s = time_in_s(rig, V2V, (600, true), &repeating(&[Source::Chopped], 0), "t0");
+        println!("XX {time_s}");
+        assert!(time_s < PROMISED_S, "seed {seed}");
+    }
 }
 
 #[test]

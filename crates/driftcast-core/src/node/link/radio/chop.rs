@@ -2,16 +2,15 @@
 //!
 //! A sender that hears those frames waits its turn, and their sender then waits for it. One that cannot hear them loses
 //! every full frame, although they may take only a few percent of the air. The device cannot tell which is the case, so
-//! it says that it is chopped, and its neighbours send it [slices](super::slices).
+//! once it is [starved](super::hunger) it says that it is chopped, and its neighbours send it [slices](super::slices).
 
+use super::hunger::Hunger;
 use crate::Uptime;
 use crate::node::link::tuning::Timing;
 
 /// The air is judged once in this many rounds, and a verdict stands for the second number of those periods.
 const PERIOD_ROUNDS: u64 = 4;
 const VERDICT_PERIODS: u64 = 4;
-/// An honest crowd sounds the same while it asks for something new, so the verdict must have stood for this long.
-const GRACE_US: u64 = 20_000_000;
 /// A gap is too short if it holds less than this many full frames, since most of them then miss it.
 const GAP_FRAMES: f64 = 1.5;
 /// Frames with gaps of less than this many times their own airtime show a busy link, where slices would only add load.
@@ -33,12 +32,14 @@ pub struct Chop {
     lead: i64,
     since: Uptime,
     until: Uptime,
+    /// Whether the device has been starved under this verdict, and still lacks something.
+    is_starved: bool,
 }
 
 impl Chop {
     /// Counts a frame of `len` bytes that has arrived.
     #[inline]
-    pub fn hear(&mut self, now: Uptime, len: usize, airtime_us: u64, timing: &Timing) {
+    pub fn hear(&mut self, now: Uptime, len: usize, airtime_us: u64, hunger: &Hunger, timing: &Timing) {
         let gap_us = now.since(std::mem::replace(&mut self.heard_at, now)).saturating_sub(airtime_us);
         if 2 * len > timing.config.mtu {
             self.long_us += airtime_us;
@@ -54,13 +55,16 @@ impl Chop {
         if WHOLE_PARTS * self.long_us > elapsed_us {
             self.until = now;
         } else if self.lead > 0 && CHOPPED_PARTS * self.gaps_us > elapsed_us {
-            self.since = if now < self.until { self.since } else { now };
+            if self.until <= now {
+                (self.since, self.is_starved) = (now, false);
+            }
             self.until = now + VERDICT_PERIODS * period_us;
         }
+        self.is_starved = hunger.goes_on(now, timing) && (self.is_starved || hunger.is_starved(self.since));
         (self.period_from, self.gaps_us, self.long_us, self.lead) = (now, 0, 0, 0);
     }
 
     pub fn is_on(&self, now: Uptime) -> bool {
-        now < self.until && now.since(self.since) > GRACE_US
+        now < self.until && self.is_starved
     }
 }

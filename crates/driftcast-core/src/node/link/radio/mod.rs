@@ -11,6 +11,7 @@ mod chop;
 mod frontier;
 pub mod governor;
 pub mod group;
+mod hunger;
 pub mod jam;
 pub mod labels;
 mod meter;
@@ -29,6 +30,7 @@ use self::asker::Asker;
 use self::chop::Chop;
 use self::frontier::Frontier;
 use self::governor::{Governor, Talk};
+use self::hunger::Hunger;
 use self::meter::Radio;
 use self::outsider::Outsider;
 use self::serving::gate;
@@ -48,6 +50,10 @@ use crate::wire::{self, Advert, Priority, Request};
 
 /// A device that has come into company needs this many rounds to tell whether the link is quiet.
 const LISTENED_ROUNDS: u64 = 2;
+/// An inventory is long if it takes more than one part in this many of a full page.
+const SHORT_PAGE_PARTS: usize = 4;
+/// A device that seems to go unheard leaves a long inventory out of one advert in this many.
+const BRIEF_ONE_IN: u8 = 4;
 
 pub struct Shared {
     pub outbox: Outbox,
@@ -58,6 +64,7 @@ pub struct Shared {
     radio: Radio,
     governor: Governor,
     frontier: Frontier,
+    hunger: Hunger,
     chop: Chop,
     outsider: Outsider,
     slicer: Slicer,
@@ -114,6 +121,7 @@ impl Shared {
             radio: Radio::new(config),
             governor: Governor::default(),
             frontier: Frontier::default(),
+            hunger: Hunger::default(),
             chop: Chop::default(),
             outsider: Outsider::default(),
             slicer: Slicer::default(),
@@ -153,7 +161,10 @@ impl Shared {
         if !self.radio.heard(now, frame.len(), airtime_us) {
             return;
         }
-        self.chop.hear(now, frame.len(), airtime_us, &self.timers.timing);
+        if let Some((priority, _)) = self.asker.waits() {
+            self.hunger.lack(now, priority == Priority::Urgent, &self.timers.timing);
+        }
+        self.chop.hear(now, frame.len(), airtime_us, &self.hunger, &self.timers.timing);
         self.count_carried(now, airtime_us, is_symbols);
         if !is_symbols {
             let airtime_us = (airtime_us as f64 * self.radio.deafness()) as u64;
@@ -177,7 +188,7 @@ impl Shared {
     pub fn start_frame(&mut self, cx: &Context<'_>, len: usize) {
         if self.adverts.hear_frame(cx.now, &self.timers) {
             self.timers.forget_group();
-            self.frontier = Frontier::default();
+            (self.frontier, self.hunger) = Default::default();
             self.asker.start_afresh(cx, &mut self.timers);
             self.listened_at = cx.now + LISTENED_ROUNDS * self.timers.timing.round_us();
         }
@@ -251,6 +262,9 @@ impl Shared {
             true => !advert::is_only_behind(cx.view.catalog, heard),
             false => heard.is_current && self.asker.waits().is_some(),
         };
+        if may_give && self.frame.differs {
+            self.hunger.hear_of_news(now, &timing);
+        }
         if may_give {
             self.outsider.hear(now, heard.crowd, self.timers.others(), &timing);
         }
@@ -483,6 +497,10 @@ impl Shared {
 
     fn write_report(&mut self, cx: &mut Context<'_>, is_advert: bool, detail: Detail, out: &mut Vec<u8>) -> Traffic {
         let (now, timing) = (cx.now, self.timers.timing);
+        // A long page may never reach a holder that is chopped, which then cannot know that it should say so.
+        let is_long = || advert::pages(cx.view.catalog, timing.config.mtu / SHORT_PAGE_PARTS) > 1;
+        let is_in_doubt = detail == Detail::Usual && self.hunger.is_unheard(now, &timing) && is_long();
+        let detail = if is_in_doubt && self.timers.rng.u8(..BRIEF_ONE_IN) == 0 { Detail::Brief } else { detail };
         self.adverts.write(now, cx.view, is_advert || self.asker.is_retrying(now), detail, &mut self.timers, out);
         let traffic = self.asker.write(cx, &mut self.timers, self.adverts.is_in_company(now), out);
         if self.chop.is_on(now) {
