@@ -76,7 +76,6 @@ fn a_holder_beside_a_liar_hears_of_a_truck_whose_adverts_are_too_long_for_the_ga
         let mut rig = Rig::seeded(seed);
         (0..57).for_each(|class| drop(rig.preinstall(&format!("class-{class}"), 10)));
         let time_s = time_in_s(rig, V2V, (600, true), &repeating(&[Source::Chopped], 0), "t0");
-        println!("XX {time_s}");
         assert!(time_s < PROMISED_S, "seed {seed}");
     }
 }
@@ -114,14 +113,19 @@ fn no_liar_keeps_a_release_back_from_either_side() {
     use Behaviour::*;
     let floods = [Junk, ForgeRelease, ForgeStamped, Replay, Repeat, Dependent];
     let liars = floods.into_iter().chain([BlackHole, Impersonate, Greedy, Echo, Silencer, HalfServer, Distractor]);
-    let mut worst_s = 0.0;
-    for liar in liars.map(named).chain([repeating(&[Source::Chopped], 0)]) {
-        for (radio, large) in [(V2V, 400_000), ((250_000, 700, 40), 100_000), (SENSORS, 20_000), (SLOWEST, 4_000)] {
+    let radios = [(V2V, 400_000), ((250_000, 700, 40), 100_000), (SENSORS, 20_000), (SLOWEST, 4_000)];
+    let worst_s = |liar: HostileSpec| {
+        let rows = radios.map(|(radio, large)| {
             let times_s = [("t1", 600), ("t1", large), ("t0", 600), ("t0", large)]
                 .map(|(near, len)| (1..=4).map(|seed| time_s(radio, len, &liar, near, seed)).fold(0.0, f64::max));
             println!("{:?} at {} bit/s: {times_s:.1?}", liar.behaviour, radio.0);
-            worst_s = times_s.into_iter().fold(worst_s, f64::max);
+            times_s
+        });
+        rows.into_iter().flatten().fold(0.0, f64::max)
+    };
+    std::thread::scope(|scope| {
+        for liar in liars.map(named).chain([repeating(&[Source::Chopped], 0)]) {
+            scope.spawn(move || assert!(worst_s(liar) < PROMISED_S));
         }
-    }
-    assert!(worst_s < PROMISED_S);
+    });
 }

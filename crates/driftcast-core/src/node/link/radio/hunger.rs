@@ -9,7 +9,7 @@ use crate::node::link::tuning::{LONGEST_SILENCE_US, Timing};
 /// A device is starved after this long without something pressing. An honest crowd has passed news on by then.
 const PRESSING_US: u64 = 20_000_000;
 /// It is starved after this long without anything else, which may be on its way over several hops.
-const ORDINARY_US: u64 = LONGEST_SILENCE_US;
+pub const ORDINARY_US: u64 = LONGEST_SILENCE_US;
 
 #[derive(Default)]
 pub struct Hunger {
@@ -34,8 +34,8 @@ impl Run {
         self.0.is_some_and(|(_, latest)| now.since(latest) <= longest_gap_us)
     }
 
-    fn length_us(self, from: Uptime) -> u64 {
-        self.0.map_or(0, |(first, latest)| latest.since(first.max(from)))
+    fn length_us(self) -> u64 {
+        self.0.map_or(0, |(first, latest)| latest.since(first))
     }
 }
 
@@ -59,13 +59,15 @@ impl Hunger {
         self.any.goes_on(now, timing.longest_deadline_us())
     }
 
-    /// Whether it is starved, counting only the time since `from`.
-    pub fn is_starved(&self, from: Uptime) -> bool {
-        self.pressing.length_us(from) > PRESSING_US || self.any.length_us(from) > ORDINARY_US
+    /// Whether it is starved, if it has been chopped for `chopped_us`.
+    pub fn is_starved(&self, now: Uptime, chopped_us: u64, timing: &Timing) -> bool {
+        let is_pressing = self.pressing.goes_on(now, timing.longest_deadline_us());
+        (is_pressing && self.pressing.length_us().min(chopped_us) > PRESSING_US)
+            || self.any.length_us().min(chopped_us) > ORDINARY_US
     }
 
     /// Whether a neighbour has differed for so long that this device's adverts may not be reaching it.
     pub fn is_unheard(&self, now: Uptime, timing: &Timing) -> bool {
-        self.news.goes_on(now, timing.longest_deadline_us()) && self.news.length_us(Uptime(0)) > ORDINARY_US
+        self.news.goes_on(now, timing.longest_deadline_us()) && self.news.length_us() > ORDINARY_US
     }
 }

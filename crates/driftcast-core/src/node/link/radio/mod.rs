@@ -222,8 +222,10 @@ impl Shared {
     }
 
     /// The frame's sender is chopped. That matters only if one of the two has something that the other wants.
+    /// The claim follows an advert, so that noise seldom makes it.
     pub fn hear_of_chop(&mut self, now: Uptime) {
-        if self.frame.differs || self.frame.is_served || self.asker.waits().is_some() {
+        let matters = self.frame.differs || self.frame.is_served || self.asker.waits().is_some();
+        if matters && self.frame.nonce.is_some() {
             self.slicer.hear_of_chop(now, &self.timers.timing);
         }
     }
@@ -238,6 +240,7 @@ impl Shared {
             self.frontier.hear_symbols(cx.now, &holding.spec, len, timing);
         }
         self.adverts.relax();
+        self.chop.hear_symbols(timing.config.airtime_us(len));
         self.timers.is_source = false;
         self.timers.backoff.relieve(self.timers.timing.config.airtime_us(len));
         let bytes = (len + self.config.frame_overhead) as u64;
