@@ -17,6 +17,8 @@ const GAP_FRAMES: f64 = 1.5;
 const BUSY_AIRTIMES: u64 = 4;
 /// Short gaps must fill one part in this many of the time. Few are seen while the hidden sender is at work.
 const CHOPPED_PARTS: u64 = 16;
+/// Long frames that fill one part in this many show that there is room for them. A liar with a tenth of the air cannot keep that up.
+const WHOLE_PARTS: u64 = 8;
 /// Slices bring about one part in this many of the link, so they are of no help while full frames bring more.
 const SLICED_PARTS: u64 = 32;
 /// Time without the verdict counts this many times against time with it. If it undid all, a liar would only have to change
@@ -30,8 +32,9 @@ pub struct Chop {
     heard_at: Uptime,
     was_short: bool,
     period_from: Uptime,
-    /// The sums in this period of the gaps that were too short, and of the airtime of useful symbols.
+    /// The sums in this period of the gaps that were too short, and of the airtime of long frames and of useful symbols.
     gaps_us: u64,
+    long_us: u64,
     useful_us: u64,
     /// By how many those gaps outnumber the longer ones. An honest crowd leaves both kinds, and its holders' slices would
     /// drown each other out.
@@ -49,9 +52,11 @@ impl Chop {
         let gap_us = now.since(std::mem::replace(&mut self.heard_at, now)).saturating_sub(airtime_us);
         let is_short = 2 * len <= timing.config.mtu;
         self.was_short = is_short;
-        if is_short && gap_us as f64 >= GAP_FRAMES * timing.config.airtime_us(timing.config.mtu) as f64 {
+        if !is_short {
+            self.long_us += airtime_us;
+        } else if gap_us as f64 >= GAP_FRAMES * timing.config.airtime_us(timing.config.mtu) as f64 {
             self.lead -= 1;
-        } else if is_short && gap_us > BUSY_AIRTIMES * airtime_us {
+        } else if gap_us > BUSY_AIRTIMES * airtime_us {
             (self.gaps_us, self.lead) = (self.gaps_us + gap_us, self.lead + 1);
         }
         let (elapsed_us, period_us) = (now.since(self.period_from), PERIOD_ROUNDS * timing.round_us());
@@ -59,14 +64,16 @@ impl Chop {
             return;
         }
         let lapse_us = now.since(self.until.max(self.period_from));
-        if self.lead > 0 && CHOPPED_PARTS * self.gaps_us > elapsed_us {
+        if WHOLE_PARTS * self.long_us > elapsed_us {
+            self.until = now;
+        } else if self.lead > 0 && CHOPPED_PARTS * self.gaps_us > elapsed_us {
             self.until = now + VERDICT_PERIODS * period_us;
         }
         let relief_us = LAPSE_WEIGHT * lapse_us + SLICED_PARTS * self.useful_us;
         let chopped_us = (self.chopped_us + elapsed_us).saturating_sub(relief_us).min(MOST_CHOPPED_US);
         self.chopped_us = if hunger.goes_on(now, timing) { chopped_us } else { 0 };
         self.is_starved = hunger.is_starved(now, self.chopped_us, timing);
-        (self.period_from, self.gaps_us, self.useful_us, self.lead) = (now, 0, 0, 0);
+        (self.period_from, self.gaps_us, self.long_us, self.useful_us, self.lead) = (now, 0, 0, 0, 0);
     }
 
     /// The last frame has brought useful symbols. Those that came in slices say nothing of full frames.
