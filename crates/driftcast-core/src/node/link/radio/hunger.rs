@@ -8,6 +8,8 @@ use crate::node::link::tuning::{LONGEST_SILENCE_US, Timing};
 
 /// A device is starved after this long without something pressing. An honest crowd has passed news on by then.
 const PRESSING_US: u64 = 20_000_000;
+/// On a slow link it needs this long, since honest holders that cannot hear each other take as long to back off.
+const SLOW_PRESSING_US: u64 = 60_000_000;
 /// It is starved after this long without anything else, which may be on its way over several hops.
 pub const ORDINARY_US: u64 = LONGEST_SILENCE_US;
 
@@ -61,8 +63,9 @@ impl Hunger {
 
     /// Whether it is starved, if it has been chopped for `chopped_us`.
     pub fn is_starved(&self, now: Uptime, chopped_us: u64, timing: &Timing) -> bool {
+        let pressing_us = if timing.is_slow() { SLOW_PRESSING_US } else { PRESSING_US };
         let is_pressing = self.pressing.goes_on(now, timing.longest_deadline_us());
-        (is_pressing && self.pressing.length_us().min(chopped_us) > PRESSING_US)
+        (is_pressing && self.pressing.length_us().min(chopped_us) > pressing_us)
             || self.any.length_us().min(chopped_us) > ORDINARY_US
     }
 
