@@ -1,5 +1,6 @@
 //! Where an issuer's files are, and the two forms that they take: under a checksum, and plain JSON for people.
 
+use std::io;
 use std::path::{Path, PathBuf};
 
 use driftcast_format::Bytes;
@@ -130,6 +131,16 @@ struct Numbered<T> {
     format: u32,
     #[serde(flatten)]
     body: T,
+}
+
+/// Reads a file that an operator has named, and refuses one of more than `max_bytes`.
+pub(crate) fn read_within(disk: &dyn Disk, path: &Path, max_bytes: u64) -> io::Result<Bytes> {
+    let bytes = disk.read_range(path, 0..max_bytes + 1)?;
+    if bytes.len() as u64 > max_bytes { Err(too_long(max_bytes)) } else { Ok(bytes) }
+}
+
+pub(crate) fn too_long(max_bytes: u64) -> io::Error {
+    io::Error::new(io::ErrorKind::FileTooLarge, format!("it has more than the limit of {max_bytes} bytes"))
 }
 
 pub(crate) fn read_json<T: DeserializeOwned>(disk: &dyn Disk, path: &Path, expected: &'static str) -> Result<T> {

@@ -11,6 +11,10 @@ use driftcast_core::{ClassName, parcel};
 use driftcast_store::disk::parent;
 use driftcast_store::{Disk, RealDisk};
 
+use crate::host::memory::most_bytes;
+
+/// Decoding a text and its base64 takes up to this many times its length.
+const TEXT_GROWTH: u64 = 5;
 /// Room for thousands of rotations.
 const MAX_TRUST_BYTES: u64 = 16_000_000;
 /// How the name of a file that is still being written starts.
@@ -25,7 +29,8 @@ pub fn check_len(path: &Path, max_bytes: u64) -> Result<u64> {
 
 /// Reads a whole file or pipe, and refuses one of more than `max_bytes`.
 pub fn read(path: &Path, max_bytes: u64) -> Result<Vec<u8>> {
-    let mut bytes = Vec::with_capacity(check_len(path, max_bytes)? as usize);
+    let mut bytes = Vec::new();
+    bytes.try_reserve_exact(check_len(path, max_bytes)? as usize).map_err(io::Error::from)?;
     let file = File::open(path)?;
     file.take(max_bytes + 1).read_to_end(&mut bytes)?;
     ensure!(bytes.len() as u64 <= max_bytes, "it has more than the limit of {max_bytes} bytes");
@@ -41,6 +46,17 @@ pub fn read_text(path: &Path, max_bytes: u64) -> Result<String> {
         anyhow::bail!("line {line} is not UTF-8 text; save the file as UTF-8");
     }
     Ok(text.into_owned())
+}
+
+/// As [`read_text`], for a kind of file whose limit can be more than the memory. The memory then sets a lower one.
+pub(crate) fn read_large_text(path: &Path, max_bytes: u64) -> Result<String> {
+    let memory_bytes = most_bytes();
+    let affordable_bytes = memory_bytes / TEXT_GROWTH;
+    let text = read_text(path, max_bytes.min(affordable_bytes));
+    if affordable_bytes < max_bytes && path.exists() {
+        return text.with_context(|| format!("with {} MB of memory to use", memory_bytes / 1_000_000));
+    }
+    text
 }
 
 /// Reads and verifies a fleet's `trust.json`.

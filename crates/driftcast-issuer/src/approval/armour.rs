@@ -28,7 +28,8 @@ pub(super) fn unwrap(label: &'static str, text: &str) -> Result<Bytes> {
     let start = text.find(&format!("-----BEGIN {label}-----")).ok_or(ApprovalError::OtherKind(label))?;
     let lines =
         text[start..].split(['\r', '\n']).map(|line| line.trim_matches(|c: char| c == '>' || c.is_whitespace()));
-    let plain: String = lines.filter(|line| !line.is_empty()).flat_map(|line| [line, "\n"]).collect();
+    let mut plain = String::with_capacity(text.len() - start + 1);
+    plain.extend(lines.filter(|line| !line.is_empty()).flat_map(|line| [line, "\n"]));
     let block = pem::parse(plain).map_err(|_| ApprovalError::Damaged)?;
     match sealed::unseal(&block.into_contents().into()).ok_or(ApprovalError::Damaged)? {
         (FORMAT, body) => Ok(body),

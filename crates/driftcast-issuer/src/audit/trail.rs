@@ -17,6 +17,10 @@ pub const MAX_TRAIL_BYTES: u64 = 1_000_000_000;
 const MAX_LINE_BYTES: usize = 1_000_000;
 /// This has room for the hashes of a million lines of an earlier program.
 const MAX_HEADER_BYTES: usize = 100_000_000;
+/// What an audit keeps for each value of the file, besides copies of its text. A page with no lines takes the most.
+const VALUE_BYTES: u64 = 250;
+/// The standard library's default for a thread.
+const STACK_BYTES: u64 = 2 << 20;
 
 /// A log, with all that it takes to check it. Nothing in it has been verified.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -77,6 +81,17 @@ impl Trail {
             json(&Exported { record, attestation, statement: statement.map(Signed) })
         };
         [json(&self.header)].into_iter().chain(self.lines.iter().cloned().map(export)).collect()
+    }
+
+    /// The most memory that reading and auditing the file's text can take, with that text.
+    pub fn memory_to_audit(text: &str) -> u64 {
+        let values = text.bytes().filter(|byte| *byte == b',').count();
+        3 * text.len() as u64 + values as u64 * VALUE_BYTES
+    }
+
+    /// What an audit's threads set aside for their stacks, and hardly use.
+    pub fn stacks_to_audit() -> u64 {
+        rayon::current_num_threads() as u64 * STACK_BYTES
     }
 
     /// Reads the file's text. Signatures cover what it says, so it may have other spaces and line ends than it was given.

@@ -26,6 +26,8 @@ pub use new::NewKeys;
 pub(crate) use sealing::seal;
 use uri::Uri;
 
+/// The limit on the file of a key, a passphrase or a PIN.
+const MAX_FILE_BYTES: u64 = 1_000_000;
 const EXPECTED: &str = "a Driftcast secret key";
 
 /// Where the secret half of a key is kept.
@@ -199,7 +201,7 @@ pub fn read(disk: &dyn Disk, path: &Path) -> Result<Key> {
         return Ok(Key { public, secret: Secret::Token(uri), fleet: None });
     }
     let damaged = || IssuerError::Damaged { path: path.into(), expected: EXPECTED };
-    if let Ok(blocks) = pem::parse_many(disk.read(path).at(shown(path))?)
+    if let Ok(blocks) = pem::parse_many(files::read_within(disk, path, MAX_FILE_BYTES).at(shown(path))?)
         && !blocks.is_empty()
     {
         return encrypted::from_pem(&blocks)?.ok_or_else(damaged);

@@ -1,12 +1,14 @@
 //! Gets a passphrase or a PIN from a file, the environment or the terminal.
 
 use std::env;
-use std::io::IsTerminal;
+use std::fs::File;
+use std::io::{IsTerminal, Read};
 use std::path::Path;
 
 use zeroize::Zeroizing;
 
-use super::KeyError;
+use super::{KeyError, MAX_FILE_BYTES};
+use crate::files::too_long;
 
 pub(super) type Phrase = Zeroizing<String>;
 
@@ -20,8 +22,11 @@ pub(super) fn from_environment(variable: &str) -> Result<Option<Phrase>, KeyErro
 
 /// The first line of a file.
 pub(super) fn from_file(path: &Path) -> Result<Phrase, KeyError> {
-    let text = std::fs::read_to_string(path).map_err(|cause| KeyError::SecretFile { path: path.into(), cause })?;
-    Ok(first_line(text))
+    // With room for all of it from the start, no copy of the secret is left behind in the heap.
+    let mut text = String::with_capacity(MAX_FILE_BYTES as usize + 1);
+    let read = File::open(path).and_then(|file| file.take(MAX_FILE_BYTES + 1).read_to_string(&mut text));
+    let read = read.and_then(|len| if len as u64 > MAX_FILE_BYTES { Err(too_long(MAX_FILE_BYTES)) } else { Ok(()) });
+    read.map(|()| first_line(text)).map_err(|cause| KeyError::SecretFile { path: path.into(), cause })
 }
 
 pub(super) fn first_line(text: String) -> Phrase {

@@ -15,7 +15,7 @@ use crate::history::Fingerprint;
 use crate::keys::Key;
 use crate::naming::DecisionName;
 use crate::stamp::stamp;
-use crate::{IssuerError, Result};
+use crate::{IssuerError, Result, files};
 
 /// The format of a proposal that every program signs. An earlier one may drop its [`Terms`].
 const PLAIN_FORMAT: u32 = 1;
@@ -23,6 +23,8 @@ const PLAIN_FORMAT: u32 = 1;
 const BINDING_FORMAT: u32 = 2;
 /// The format of a proposal for a root with fields, which an earlier program would leave out of what it signs.
 const FIELDS_FORMAT: u32 = 3;
+/// Room for thousands of rotations, as in a trust file.
+const MAX_FILE_BYTES: u64 = 16_000_000;
 
 /// A root that is not in force yet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,7 +63,7 @@ impl Proposal {
     /// Reads a file that [`Self::write`] wrote.
     pub fn read(disk: &dyn Disk, path: &Path) -> Result<Self> {
         // The operator names this file, and may have named a catalog or a spare.
-        let proposal = match sealed::unseal(&disk.read(path).at(path)?) {
+        let proposal = match sealed::unseal(&files::read_within(disk, path, MAX_FILE_BYTES).at(path)?) {
             Some((PLAIN_FORMAT | BINDING_FORMAT | FIELDS_FORMAT, body)) => Self::parse(&body),
             Some((format, body)) if !body.starts_with(b"{") => {
                 return Err(IssuerError::UnknownFormat { path: path.into(), format });

@@ -16,8 +16,17 @@ const MAPPED_FILES_BYTES: u64 = 32_000_000;
 
 /// The least of this process's limits, those of its control groups, and half of the machine's memory.
 pub fn memory_limit_bytes() -> u64 {
+    enforced_limit_bytes().min(machine_bytes() / 2)
+}
+
+/// As [`memory_limit_bytes`], for a command that may take all of the machine's memory for a moment.
+pub(crate) fn most_bytes() -> u64 {
+    enforced_limit_bytes().min(machine_bytes())
+}
+
+fn machine_bytes() -> u64 {
     let machine = rustix::system::sysinfo();
-    enforced_limit_bytes().min(machine.totalram as u64 * u64::from(machine.mem_unit) / 2)
+    machine.totalram as u64 * u64::from(machine.mem_unit)
 }
 
 /// What the kernel will not let this process pass, whatever an operator has stated.

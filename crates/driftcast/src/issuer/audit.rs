@@ -2,18 +2,21 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{Write, stdout};
+use std::io::{BufWriter, Write, stdout};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use driftcast_core::parcel::OpenParcel;
 use driftcast_core::statement::Statement;
-use driftcast_issuer::{Audit, MAX_TRAIL_BYTES, Trail};
+use driftcast_issuer::{Audit, AuditedLine, MAX_TRAIL_BYTES, Trail};
 use driftcast_store::RealDisk;
+use serde::Serialize;
 
 use super::log::{describe_proof, list_faults, print_table};
 use crate::files;
+use crate::host::memory::{is_charged_unused, most_bytes};
+use crate::host::sys::tune_allocator;
 
 #[derive(Debug, Args)]
 pub struct AuditArgs {
@@ -35,12 +38,12 @@ pub struct AuditArgs {
 
 impl AuditArgs {
     pub fn run(self) -> Result<()> {
+        tune_allocator();
         let (trust, mut carried) = (files::read_trust_file(&self.trust)?, Vec::new());
         for path in &self.parcel {
             carried.extend(read_parcel(path).with_context(|| format!("parcel {}", path.display()))?);
         }
-        let trail = files::read_text(&self.file, MAX_TRAIL_BYTES).and_then(|text| Ok(Trail::from_text(&text)?));
-        let trail = trail.with_context(|| format!("exported log {}", self.file.display()))?;
+        let trail = read_trail(&self.file).with_context(|| format!("exported log {}", self.file.display()))?;
         let mut audit = trail.audit(&trust, &carried)?;
         if self.parcel.is_empty() {
             audit.remarks.push("without --parcel, nothing shows whether the log's end was cut off".into());
@@ -50,14 +53,30 @@ impl AuditArgs {
     }
 }
 
+fn read_trail(path: &Path) -> Result<Trail> {
+    let text = files::read_large_text(path, MAX_TRAIL_BYTES)?;
+    let stack_bytes = if is_charged_unused() { Trail::stacks_to_audit() } else { 0 };
+    let [needed_mb, usable_mb] = [Trail::memory_to_audit(&text) + stack_bytes, most_bytes()].map(|it| it / 1_000_000);
+    ensure!(needed_mb <= usable_mb, "its audit may need {needed_mb} MB of memory, and there are {usable_mb} MB to use");
+    Ok(Trail::from_text(&text)?)
+}
+
 fn read_parcel(path: &Path) -> Result<Vec<Statement>> {
     Ok(OpenParcel::read(RealDisk::blob(File::open(path)?)?)?.statements)
 }
 
 fn print_json(Audit { lines, faults, remarks }: &Audit) -> Result<()> {
-    let faults: Vec<_> = faults.iter().map(ToString::to_string).collect();
-    let json = serde_json::json!({"passed": faults.is_empty(), "faults": faults, "remarks": remarks, "lines": lines});
-    Ok(writeln!(stdout(), "{json}")?)
+    #[derive(Serialize)]
+    struct Json<'a> {
+        passed: bool,
+        faults: Vec<String>,
+        remarks: &'a [String],
+        lines: &'a [AuditedLine],
+    }
+    let (mut out, faults) = (BufWriter::new(stdout().lock()), Vec::from_iter(faults.iter().map(ToString::to_string)));
+    serde_json::to_writer(&mut out, &Json { passed: faults.is_empty(), faults, remarks, lines })?;
+    writeln!(out)?;
+    Ok(out.flush()?)
 }
 
 fn print(Audit { lines, faults, remarks }: &Audit) -> Result<()> {

@@ -10,6 +10,7 @@ mod device;
 mod formats;
 mod full_disk;
 mod issuer;
+mod large_files;
 mod links;
 mod memory;
 mod mesh;

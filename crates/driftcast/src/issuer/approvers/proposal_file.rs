@@ -27,7 +27,7 @@ impl<'a> ProposalFile<'a> {
 
     pub fn read(&mut self) -> Result<ReleaseProposal> {
         self.last_read = self.stamp();
-        let text = files::read_text(self.path, MAX_PROPOSAL_FILE_BYTES);
+        let text = files::read_large_text(self.path, MAX_PROPOSAL_FILE_BYTES);
         self.named(text.and_then(|text| Ok(ReleaseProposal::from_text(&text)?)))
     }
 
