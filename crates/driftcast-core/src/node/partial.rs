@@ -50,7 +50,7 @@ pub struct PartialPayload {
     pub candidate: Option<Candidate>,
     /// How much more it holds than when [`super::spill::review`] last looked.
     pub grown_bytes: u64,
-    /// Whether symbols are refused until the disk has caught up.
+    /// Whether symbols are refused until the disk or the jobs have caught up.
     pub is_full: bool,
     pub tried_recompressing: bool,
 }
@@ -374,6 +374,12 @@ impl PartialPayload {
 
     pub fn held_bytes(&self) -> u64 {
         self.blocks.iter().map(|block| block.held_bytes(&self.geometry)).sum()
+    }
+
+    /// Whether a job that is waiting or running holds some of its memory.
+    pub fn awaits_job(&self) -> bool {
+        let is_sealing = self.stage == Stage::Finishing;
+        self.blocks.iter().any(|block| block.ticket.is_some() || is_sealing && block.solved.is_some())
     }
 
     pub fn has_spilled(&self) -> bool {

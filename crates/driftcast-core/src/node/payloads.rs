@@ -61,7 +61,7 @@ impl Payloads {
             let Some(partial) = self.begin(&spec) else { continue };
             partial.last_useful_at = now;
             agenda.counters.damaged_files += u64::from(!partial.replay_journal(bytes));
-            spill::review(&mut self.holdings, agenda.jobs.pressure_bytes(), urgency);
+            self.spill(now, urgency, agenda);
         }
     }
 
@@ -212,9 +212,15 @@ impl Payloads {
         agenda.queue(Task::Seal(seal));
     }
 
+    fn spill(&mut self, now: Uptime, urgency: &impl Urgency, agenda: &mut Agenda) {
+        if spill::review(&mut self.holdings, agenda.jobs.pressure_bytes(), urgency) {
+            agenda.timers.set_by(Timer::Journal, now + spill::BACKLOG_LOOK_US);
+        }
+    }
+
     /// Spills what there is no memory for, and starts the writes that are due.
     pub fn flush_journals(&mut self, now: Uptime, even_if_early: bool, urgency: &impl Urgency, agenda: &mut Agenda) {
-        spill::review(&mut self.holdings, agenda.jobs.pressure_bytes(), urgency);
+        self.spill(now, urgency, agenda);
         // A journal written after the whole payload would be left behind.
         let partials = self.holdings.values_mut().filter_map(Holding::partial_mut);
         for partial in partials.filter(|partial| partial.stage != Stage::Finishing) {

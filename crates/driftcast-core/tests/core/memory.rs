@@ -305,3 +305,49 @@ fn a_device_below_the_smallest_limit_leaves_out_what_it_could_not_fetch_and_take
     assert!(device.has(&list) && device.status("maps").note.unwrap().contains("more memory"));
     assert!(!device.files().objects.contains_key(&Key::Payload(maps.payloads[0].0.id)));
 }
+
+#[test]
+fn a_link_that_outruns_the_solver_does_not_fill_the_memory_and_holds_up_nothing_small_or_urgent() {
+    let mut signer = Signer::new(256, 0);
+    let large = [1, 2, 3, 4, 5].map(|seed| signer.whole(&format!("maps-{seed}"), &noise(seed, 6_000_000), false));
+    let (small, urgent) =
+        (signer.whole("rules", &noise(6, 400_000), false), signer.whole("deny", &noise(7, 600_000), true));
+    let mut device = device(&signer, 32);
+    let mut solves = Vec::new();
+    let mut taken_bytes = |device: &mut Device, published: &Published| {
+        let before = device.node.counters().symbols_accepted;
+        // Each block arrives in one batch, so it waits for the solver before the journal has it.
+        for frames in enough_frames(published) {
+            device.now.uptime = device.now.uptime + 10_000;
+            for frame in frames {
+                device.node.receive(device.now, device.link, &frame);
+            }
+            device.node.wake(device.now);
+            solves.extend(work_but(device, |job| job.kind() == JobKind::Solve));
+        }
+        (device.node.counters().symbols_accepted - before) * published.payloads[0].0.geometry().symbol_size as u64
+    };
+    let all = || large.iter().chain([&small, &urgent]);
+    all().for_each(|published| device.hear_statement(published.release.statement()));
+    let held_bytes: u64 = large.iter().map(|published| taken_bytes(&mut device, published)).sum();
+    assert!(held_bytes < 16_000_000, "{held_bytes} bytes wait for the solver");
+    assert!(taken_bytes(&mut device, &small) >= 400_000 && taken_bytes(&mut device, &urgent) >= 600_000);
+
+    solves.into_iter().for_each(|job| finish(&mut device, job));
+    device.pass(0);
+    device.pass(20_000);
+    for published in all() {
+        for frame in enough_frames(published).concat() {
+            device.hear(&frame);
+            device.pass(100);
+        }
+        assert!(device.has(published), "{:?}", device.status(published.release.class.as_str()));
+    }
+}
+
+/// The frames for each block of the checkpoint.
+fn enough_frames(published: &Published) -> Vec<Vec<Vec<u8>>> {
+    let geometry = published.payloads[0].0.geometry();
+    let enough = |block| geometry.leaves_of(block).take(geometry.block_symbols as usize + 8);
+    (0..geometry.blocks).map(|block| published.frames(enough(block))).collect()
+}
