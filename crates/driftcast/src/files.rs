@@ -13,8 +13,8 @@ use driftcast_store::{Disk, RealDisk};
 
 use crate::host::memory::most_bytes;
 
-/// Decoding a text and its base64 takes up to this many times its length.
-const TEXT_GROWTH: u64 = 5;
+/// A proposal whose bundle does not compress takes about seven times its length to decode and show.
+const TEXT_GROWTH: u64 = 8;
 /// Room for thousands of rotations.
 const MAX_TRUST_BYTES: u64 = 16_000_000;
 /// How the name of a file that is still being written starts.
