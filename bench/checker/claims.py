@@ -29,6 +29,8 @@ from .signs import RETRY_S, Signs
 TICK_S = 0.02
 # A daemon's clock follows the wall clock only in steps of a second.
 CLOCK_STEP_S = 1.0
+# On a busy machine, the tap may hear a frame this long after it was sent.
+TAP_LAG_S = 2.0
 # How long a publication without the bucket waits for a neighbour to take it.
 NEIGHBOUR_S = 30
 # Clocks that differ by more than this disagree.
@@ -220,10 +222,11 @@ def conflicts_are_loud(history: History) -> Faults:
         """Devices report a revocation that the issuer has forgotten only once the operator's release has displaced it."""
         before = (one for one in history.of["unprepared"] if one["cls"] == shown["cls"])
         known = {version for one in before for version in (one["version"], *one["losers"])}
-        urgent = {one["version"] for one in history.of["signed"] if one["cls"] == shown["cls"] and one["urgent"]}
-        are_new = bool(shown["losers"]) and set(shown["losers"]) <= urgent - known
+        urgent = (one for one in history.of["signed"] if one["cls"] == shown["cls"] and one["urgent"])
+        lost = {one["version"] for one in urgent if history.doubts.has_had_mishap(shown, since=one["t0"] - TAP_LAG_S)}
+        are_new = bool(shown["losers"]) and set(shown["losers"]) <= lost - known
         has_won = any((one["cls"], one["version"]) == (shown["cls"], shown["version"]) for one in history.acked)
-        return are_new and has_won and shown["is_otherwise_sound"] and history.doubts.has_had_mishap(shown)
+        return are_new and has_won and shown["is_otherwise_sound"]
 
     knowledge, acked = history.knowledge, group(history.acked, "cls")
     for shown in (shown for shown in history.of["merged"] if not (shown["code"] and shown["is_doubted"])):

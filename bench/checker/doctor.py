@@ -80,6 +80,7 @@ def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     late = [at(1, accepted), release | {"version": 1, "urgent": 1}, at(1, {"kind": "floor-replaced", "node": ISSUER})]
     yield claims.conflicts_are_loud, "still in doubt", [*late, at(0, in_conflict | {"kind": "unprepared"}), in_conflict]
     yield claims.conflicts_are_loud, "still in doubt", [*late, in_conflict | {"is_otherwise_sound": False}]
+    yield claims.conflicts_are_loud, "still in doubt", [late[0], late[2], at(5, late[1]), at(6, in_conflict)]
     yield claims.atomic_and_durable, "gone", [at(1, file | {"sha": None})]
     makeshift = {"kind": "makeshift", "node": file["node"], "t0": last, "t1": last + 2}
     yield claims.atomic_and_durable, "gone", [makeshift, at(1, file | {"sha": None})]

@@ -150,7 +150,9 @@ class OfficeFaults(Faults):
         if any(standing["is_doubted"] for standing in standings):
             self.machine.publish_again(cls, self.rng)
         self.deliver(self.machine, cls, urgent=False)
-        self.machine.note_status("prepared", [cls])
+        # Devices may report a forgotten revocation only now, and its alarm would hide the lack of the drill's own.
+        if self.machine.standing(self.machine.note_status("prepared", [cls]), cls)["is_doubted"]:
+            self.machine.publish(cls, self.rng, urgent=True)
         began = time.time()
         play(cls)
         deadline = time.time() + MERGE_S
