@@ -176,11 +176,12 @@ not tried. It would raise an alarm for each routine release that a budget or a s
 | `device adopt` | Any earlier pair of fast clocks | Not clocks that a wipe has erased |
 | "Input/output error" | Any upgrade of either issuer machine, half of which cut no power | Only a command that was running when its own machine's power was cut |
 
-Three further complaints, all in runs as short as CI's, were the checker's faults.
+Four further complaints, all in runs as short as CI's, were the checker's faults.
 
 | Complaint | Cause | Outcome |
 |---|---|---|
 | `atomic_and_durable`, once | A start on a makeshift floor rightly withdrew a bundle. A restore replaced that floor before the checker had asked whether it was makeshift. | It now also asks before it replaces a floor. With that order of faults forced, it had 67 complaints and has none. |
+| `atomic_and_durable`, once | A kill fell between the commit and the rename, and the checker then damaged the staged bundle. The device rightly withdrew the old one. | Damage to a staged bundle counts as damage to its class. With that forced, it had 13 complaints and has none. Nor has it any if the file is left alone. |
 | `honest_age`, twice | A restore with the floor made the issuer forget a release. With a slow clock, the operator's next one had a lower version, and was rightly confirmed. | A release that was lost before the active one was published does not supersede it. A second reader narrowed that to one fault that takes both data and spare, with no bucket. |
 | `conflicts_are_loud`, once | An issuer published urgently 0.6 s after its rebuild. Devices then reported the urgent release that it had forgotten, and it rightly showed a conflict. | Only such late news is excused. The alarm must still be gone at the end. |
 

@@ -205,6 +205,9 @@ class Faults:
             self.machine.note_loss("data-changed", began)
             if cls or self.machine.name in (ISSUER, STANDBY):
                 self.damaged(began, cls, hashlib.sha256(content).hexdigest())
+            elif path.match("staged/*.bundle"):
+                # Once the floor names it, this file is the class's bundle, and the old one may not stay.
+                self.damaged(began, path.stem)
             if is_budget:
                 self.machine.record.add("budget-damage", began, node=self.machine.name)
 
