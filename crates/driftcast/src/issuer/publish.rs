@@ -73,7 +73,9 @@ impl DecisionArgs {
     /// A proposal has no record yet.
     fn decide(&self, issuer: &Issuer, content: impl FnOnce() -> Result<Content>) -> Result<Option<Record>> {
         // A release that was dated after a slow store's answer would look younger than it is.
-        let now = Timestamp(now().0.saturating_sub(BEGAN.elapsed().as_millis() as u64 / 10));
+        // The time spent is read first, so that a pause between the two readings cannot date it before the command.
+        let spent = BEGAN.elapsed();
+        let now = Timestamp(now().0.saturating_sub(spent.as_millis() as u64 / 10));
         let start = (!self.dry_run).then(|| issuer.begin_at(&self.class, *BEGAN)).transpose()?;
         anyhow::ensure!(
             !self.unheard || !start.as_ref().is_some_and(Start::may_have_leapt),
