@@ -16,6 +16,7 @@ mod gateways;
 mod golden;
 mod history;
 mod jobs;
+mod junk_slices;
 mod liars;
 mod locked_reserve;
 mod memory;

@@ -6,6 +6,7 @@ mod beams;
 mod explore;
 mod explored;
 mod fleet;
+mod hidden_liar_limits;
 mod hidden_liars;
 mod hidden_senders;
 mod histories;
