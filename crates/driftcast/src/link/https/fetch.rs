@@ -117,7 +117,9 @@ impl Fetcher<'_> {
         let (work, awaits_refill) = session.ask(move |wiring| asked.next_work(wiring, range_bytes, draw)).await;
         session.note(Topic::Budget, awaits_refill.then(|| AWAITS_REFILL.into()));
         let Some(work) = work else {
-            if progress.setbacks.values().all(|setback| !setback.is_barred()) {
+            // A failed request may have emptied the budget. Its file is then still wanted, and its cause still stands.
+            let is_unpaid = awaits_refill || session.allowance().await.ordinary_bytes == 0;
+            if !is_unpaid && progress.setbacks.values().all(|setback| !setback.is_barred()) {
                 session.note(Topic::Fetch, None);
             }
             return None;
