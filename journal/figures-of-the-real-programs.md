@@ -1,25 +1,37 @@
 # Figures of the real programs
 
-The timings and traffic in [Benchmarks](../docs/benchmarks.md) are of `37176a07`, and its patch sizes are of `c76ef474`, which has the same differ.
-The cellular rows used the profile `quick`, on a busy machine.
+The figures in [Benchmarks](../docs/benchmarks.md) are of `acb6f59e`, except for these. `02a26085` came later, and changes what status says of a mirror.
 
-## What got worse
+| Figures | Commit |
+|---|---|
+| The idle months on cellular, but for the next row | `49c45bd1` |
+| The idle month with `nat=10m` | `31382e97` |
+| The mirrors' two times and idle months, and the origin's traffic with 10,000 trucks | `31382e97` before it was rebased on the changes to beams and radios. On `acb6f59e`, the run for the two times was stopped at its limit of 125 s, with no result. |
+| The gateway's count of its guests, by `bench/guests.py` | `37176a07` |
 
-The earlier figures are those in the manual of `18cf1395`. They were taken on other days, so this is no alternating comparison, and no cause was traced.
-The new rows on memory and junk ran beside other benchmarks, on cores of their own but with one disk.
+The cellular rows, the patches, the passers-by and the mirrors' bytes that are of `acb6f59e` used the profile `quick`, on a busy machine.
 
-| Measure | Earlier | `37176a07` |
-|---|---|---|
-| Idle memory, MB | 11.5 | 13.7 |
-| Peak memory with 8 MB | 41 | 47 |
-| With 100 MB of noise, in frames of 200 and 1,400 bytes | 35, 33 | 47, 39 |
-| With 14 classes of 8 MB | 44, 48 | 77, 55 |
-| Processor time under junk, % of a core; the earlier had no governor | 7.4 to 8.4 | 10.1 |
-| Bulk to 1,000 trucks, Gbit/s | 3.9 to 4.98 | 4.19, 4.43, 4.47 |
-| The same with 2% loss | 3.4 to 4.2 | 3.41, 3.36, 3.66 |
+## One device against release 3f2bd40
 
-On another machine of the same kind, `2ea16862` gave 4.71 to 4.73 and 4.01 to 4.32 Gbit/s. It took 3.3 s and 12.8 µs a truck for a million,
-against 3.6 s and 13.6 µs.
+The two ran in turn on an idle machine, three times each. `31382e97` differs from `acb6f59e` only in how `publish` dates a release.
+[Three missed targets](three-missed-targets.md) has the causes.
+
+| Measure | 3f2bd40 | `31382e97` | `acb6f59e`, once |
+|---|---|---|---|
+| 8 MB on loopback, Mbit/s; the third results were cut off the output | 413, 479 | 459, 463 | 474 |
+| Idle memory, MB | 12.9, 12.7, 12.8 | 13.4, 13.5, 13.5 | 13.6 |
+| Peak memory, fetching and serving 8 MB | 43.7, 44.1, 43.6 | 46.3, 46.6, 46.5 | 46.9 |
+| Fetching 8 MB of noise, in frames of 200 bytes | 44.5, 45.4, 44.7 | 47.4, 48.7, 47.2 | 48.7 |
+| The same for 100 MB | 39.9, 39.1, 39.4 | 45.2, 49.0, 45.1 | 49.5 |
+| The same for 14 classes of 8 MB | 47.8, 48.4, 47.6 | 56.0, 57.6, 62.4 | 62.6 |
+| Those classes in frames of 1,400 bytes | 46.7, 50.3, 49.9 | 54.3, 55.2, 58.3 | 59.5 |
+| A transfer under junk, times as long | 0.97, 1.04, 1.00 | 1.02, 1.00, 1.02 | 1.09 |
+| Processor time under junk, % of a core | 8.2, 8.7, 8.3 | 8.0, 8.0, 7.6 | 8.7 |
+
+## The gateway's runs
+
+`acb6f59e` sent bulk at 5.09, 4.94 and 3.77 Gbit/s, and at 3.87, 3.33 and 3.66 with 2% loss. For a million trucks it took 3.2 to 3.6 s, and
+11.9 to 12.6 µs a truck. `37176a07` had 4.19 to 4.47 and 3.36 to 3.66 Gbit/s, 3.6 s and 13.6 µs on another day, and no change since then aimed at those.
 
 ## What was not measured again
 

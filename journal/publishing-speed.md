@@ -47,37 +47,37 @@ now 1,439 and 562. So all of the first loss is back, and most of the second. Hal
 
 ## Against release 3f2bd40
 
-Release 3f2bd40 and `37176a07` ran `bench/delivery.py --seed 2` in turn, three times each. No change was tried on that seed. The five kinds
+Release 3f2bd40 and `acb6f59e` ran `bench/delivery.py --seed 47` in turn, three times each. No change was tried on that seed. The five kinds
 ran side by side on six cores each, with one disk, and the last row on two more. The cells are milliseconds, with 3f2bd40's in brackets.
 
-The large `tar.gz` edit is faster in every run, and large base64 in most. Most other ranges overlap. Many medians of small files are worse, and so
-are those of 8 MB of JSON in a parcel and of 8 MB at 3 Mbit/s. Three runs cannot tell those from chance, since the time for a stamp is random.
+The large edits of `tar.gz` and base64 are faster in every run. Most other ranges overlap, and some medians are worse, mostly of small files.
+Three runs cannot tell those from chance, since the time for a stamp is random. Release 3f2bd40 has no HTTPS.
 
 | Link | File | 20 kB | Its edit | 8 MB | Its edit |
 |---|---|---|---|---|---|
-| UDP | Text | 130, 548, 301 (103, 318, 296) | 273, 331, 400 (262, 331, 361) | 1680, 2604, 2165 (1627, 2500, 2228) | 733, 893, 839 (785, 889, 1044) |
-| UDP | JSON | 144, 909, 314 (137, 407, 153) | 334, 328, 460 (440, 344, 286) | 2011, 2019, 2469 (1806, 2364, 2270) | 702, 731, 766 (611, 762, 799) |
-| UDP | `tar.gz` | 421, 214, 272 (251, 335, 211) | 358, 449, 408 (407, 450, 444) | 1697, 1466, 1414 (1633, 1700, 1473) | 6238, 6290, 6685 (10031, 10543, 10902) |
-| UDP | Base64 | 156, 669, 211 (265, 566, 193) | 352, 524, 535 (303, 406, 435) | 970, 1069, 1215 (1603, 1849, 1412) | 1285, 1174, 1727 (1461, 1798, 1695) |
-| UDP | Noise | 322, 316, 483 (159, 192, 200) | 422, 286, 271 (287, 471, 254) | 558, 531, 741 (585, 1245, 1097) | 667, 778, 621 (600, 675, 896) |
-| Multicast at 100 Mbit/s | Text | 128, 135, 182 (183, 212, 125) | 246, 469, 336 (226, 256, 318) | 2336, 2572, 2320 (1810, 2225, 2787) | 681, 788, 898 (671, 831, 959) |
-| Multicast at 100 Mbit/s | JSON | 122, 288, 157 (115, 402, 129) | 316, 198, 272 (253, 483, 339) | 2223, 2084, 2886 (1963, 2239, 3139) | 632, 778, 688 (703, 716, 909) |
-| Multicast at 100 Mbit/s | `tar.gz` | 262, 606, 324 (337, 285, 345) | 452, 312, 383 (342, 377, 387) | 1895, 1991, 2222 (2632, 2103, 2191) | 5736, 5825, 6241 (10700, 9869, 10661) |
-| Multicast at 100 Mbit/s | Base64 | 393, 239, 353 (601, 395, 214) | 459, 562, 347 (298, 242, 299) | 1669, 1673, 1772 (1787, 2154, 1932) | 1224, 1369, 1308 (1542, 1588, 1829) |
-| Multicast at 100 Mbit/s | Noise | 395, 507, 285 (231, 419, 562) | 351, 262, 385 (254, 332, 344) | 1617, 1429, 1595 (1629, 1715, 1655) | 574, 773, 568 (560, 835, 897) |
-| HTTPS through nginx | Text | 163, 370, 368 | 571, 412, 309 | 1683, 1845, 2549 | 721, 597, 744 |
-| HTTPS through nginx | JSON | 159, 127, 104 | 256, 359, 300 | 1848, 1802, 2257 | 578, 819, 751 |
-| HTTPS through nginx | `tar.gz` | 546, 346, 855 | 616, 433, 730 | 1695, 1510, 1894 | 6251, 5815, 5553 |
-| HTTPS through nginx | Base64 | 181, 229, 296 | 312, 371, 421 | 1782, 1640, 1648 | 1174, 1060, 1341 |
-| HTTPS through nginx | Noise | 223, 172, 292 | 366, 324, 275 | 997, 1109, 1032 | 604, 645, 772 |
-| A parcel | Text | 627, 387, 574 (526, 547, 256) | 458, 599, 478 (283, 381, 535) | 2021, 1872, 1945 (1587, 2351, 2828) | 923, 962, 1584 (1004, 1111, 1337) |
-| A parcel | JSON | 467, 368, 1202 (258, 517, 298) | 545, 257, 377 (393, 575, 655) | 2495, 2040, 3014 (1655, 2246, 2139) | 1171, 964, 795 (956, 853, 1243) |
-| A parcel | `tar.gz` | 670, 417, 230 (305, 1058, 566) | 549, 485, 422 (400, 556, 499) | 1779, 1030, 1158 (1455, 1690, 1380) | 6113, 5837, 5837 (10278, 10380, 10559) |
-| A parcel | Base64 | 401, 489, 511 (359, 852, 441) | 420, 394, 932 (388, 583, 553) | 1298, 1312, 897 (1143, 1216, 1705) | 1318, 1355, 1938 (1512, 1743, 2087) |
-| A parcel | Noise | 665, 766, 385 (581, 378, 227) | 342, 463, 514 (359, 462, 433) | 718, 754, 1291 (972, 767, 763) | 1025, 785, 934 (738, 967, 880) |
-| `publish` alone | Text | 130, 329, 219 (158, 291, 112) | 272, 332, 288 (200, 215, 286) | 1384, 1559, 1588 (1222, 1777, 1929) | 634, 655, 746 (663, 806, 943) |
-| `publish` alone | JSON | 132, 185, 208 (87, 389, 135) | 276, 263, 259 (185, 343, 273) | 1494, 1292, 1965 (1310, 1739, 1762) | 606, 640, 672 (579, 661, 757) |
-| `publish` alone | `tar.gz` | 335, 262, 273 (236, 301, 297) | 409, 281, 326 (317, 308, 350) | 1166, 909, 1130 (1393, 1448, 1180) | 3660, 3630, 3856 (7904, 8414, 8405) |
-| `publish` alone | Base64 | 234, 290, 289 (277, 537, 201) | 270, 383, 366 (277, 377, 404) | 894, 952, 932 (994, 1386, 1148) | 1109, 1116, 1213 (1356, 1478, 1585) |
-| `publish` alone | Noise | 342, 400, 253 (210, 174, 181) | 310, 250, 245 (224, 368, 248) | 393, 343, 538 (523, 675, 625) | 535, 608, 539 (506, 677, 819) |
-| Multicast at 3 Mbit/s | Noise | 2109, 357, 292 (261, 915, 1287) | 581, 423, 398 (206, 714, 1015) | 31587, 32141, 28983 (29640, 30771, 28624) | 1087, 467, 884 (967, 753, 1056) |
+| UDP | Text | 287, 96, 150 (391, 172, 88) | 225, 399, 256 (267, 231, 328) | 1472, 1643, 1757 (1708, 1644, 1569) | 684, 778, 778 (1009, 907, 832) |
+| UDP | JSON | 81, 315, 115 (111, 129, 246) | 185, 376, 224 (282, 388, 220) | 1968, 1680, 1908 (2089, 1964, 1601) | 637, 471, 663 (645, 599, 881) |
+| UDP | `tar.gz` | 236, 249, 596 (172, 192, 194) | 324, 503, 554 (453, 443, 376) | 1012, 1203, 1278 (1481, 1541, 1533) | 5564, 5876, 5897 (10855, 10868, 10312) |
+| UDP | Base64 | 113, 252, 133 (233, 255, 468) | 223, 242, 350 (579, 363, 388) | 811, 1197, 1091 (1905, 1262, 1535) | 1066, 1178, 1023 (1508, 1347, 1437) |
+| UDP | Noise | 244, 157, 173 (428, 445, 134) | 164, 472, 267 (132, 316, 185) | 505, 781, 596 (712, 706, 853) | 568, 520, 564 (703, 642, 678) |
+| Multicast at 100 Mbit/s | Text | 244, 170, 134 (153, 132, 304) | 273, 392, 217 (315, 214, 292) | 2422, 2144, 1839 (1914, 1873, 1882) | 643, 753, 659 (800, 820, 891) |
+| Multicast at 100 Mbit/s | JSON | 127, 365, 136 (214, 74, 489) | 308, 337, 226 (346, 188, 206) | 1939, 1862, 2349 (1970, 2018, 2615) | 559, 598, 597 (1155, 724, 746) |
+| Multicast at 100 Mbit/s | `tar.gz` | 179, 238, 730 (236, 152, 232) | 356, 347, 401 (328, 477, 407) | 2022, 1978, 1913 (2063, 2201, 2788) | 5671, 5898, 6039 (10071, 10028, 10053) |
+| Multicast at 100 Mbit/s | Base64 | 180, 122, 158 (346, 518, 434) | 277, 442, 196 (371, 564, 234) | 1482, 1752, 1814 (1789, 1753, 1767) | 1138, 1054, 1081 (1591, 1706, 1595) |
+| Multicast at 100 Mbit/s | Noise | 225, 264, 218 (299, 197, 98) | 206, 261, 243 (346, 217, 198) | 1391, 1328, 1379 (1567, 1378, 1368) | 601, 780, 524 (575, 595, 639) |
+| HTTPS through nginx | Text | 201, 198, 115 | 341, 295, 579 | 1725, 1708, 2530 | 790, 780, 918 |
+| HTTPS through nginx | JSON | 229, 268, 526 | 267, 246, 256 | 2002, 2205, 1684 | 676, 727, 525 |
+| HTTPS through nginx | `tar.gz` | 183, 389, 316 | 405, 370, 548 | 1511, 1586, 2300 | 5425, 6156, 5598 |
+| HTTPS through nginx | Base64 | 346, 384, 186 | 368, 355, 377 | 1262, 1334, 1382 | 845, 1192, 1199 |
+| HTTPS through nginx | Noise | 234, 143, 152 | 211, 312, 233 | 1266, 1299, 1358 | 492, 669, 557 |
+| A parcel | Text | 368, 245, 284 (271, 217, 579) | 706, 298, 454 (512, 317, 354) | 2000, 1546, 1642 (2055, 2043, 2116) | 1077, 933, 1092 (900, 904, 1191) |
+| A parcel | JSON | 442, 279, 332 (163, 322, 395) | 462, 649, 457 (360, 424, 491) | 1814, 1720, 1777 (2265, 2489, 1650) | 1129, 749, 773 (844, 843, 953) |
+| A parcel | `tar.gz` | 590, 304, 513 (272, 692, 359) | 585, 425, 390 (425, 464, 506) | 1323, 1720, 1032 (1450, 1743, 1311) | 3376, 3514, 3579 (8189, 8376, 8242) |
+| A parcel | Base64 | 551, 677, 476 (227, 740, 453) | 455, 481, 632 (720, 550, 485) | 1056, 1400, 1187 (1314, 1854, 1624) | 1062, 1434, 1198 (1838, 1750, 1704) |
+| A parcel | Noise | 252, 230, 305 (459, 306, 175) | 382, 518, 337 (355, 518, 380) | 834, 691, 884 (719, 876, 707) | 762, 533, 866 (654, 1140, 862) |
+| `publish` alone | Text | 208, 123, 119 (161, 111, 164) | 243, 282, 296 (274, 202, 237) | 1324, 1237, 1332 (1320, 1292, 1286) | 632, 678, 699 (682, 743, 750) |
+| `publish` alone | JSON | 104, 266, 157 (110, 105, 292) | 233, 322, 202 (297, 234, 193) | 1340, 1204, 1378 (1377, 1516, 1250) | 569, 536, 514 (548, 613, 684) |
+| `publish` alone | `tar.gz` | 183, 216, 429 (144, 166, 181) | 292, 288, 429 (324, 399, 371) | 856, 963, 967 (1074, 1190, 1306) | 3310, 3620, 3591 (7957, 8105, 7925) |
+| `publish` alone | Base64 | 235, 294, 143 (223, 287, 415) | 298, 289, 304 (365, 360, 330) | 675, 985, 864 (1155, 1052, 1312) | 993, 1086, 994 (1421, 1348, 1382) |
+| `publish` alone | Noise | 199, 140, 179 (308, 176, 75) | 158, 229, 225 (178, 306, 189) | 517, 498, 388 (487, 497, 517) | 517, 475, 481 (520, 590, 581) |
+| Multicast at 3 Mbit/s | Noise | 384, 708, 422 (246, 176, 269) | 480, 513, 309 (423, 504, 347) | 29438, 30508, 30352 (30409, 31652, 31477) | 908, 801, 1021 (857, 1016, 901) |

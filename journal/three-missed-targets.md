@@ -37,7 +37,8 @@ A daemon fetched 14 classes of 8 MB at 1 Gbit/s on a busy machine, and its statu
 | The same on one core | 34.6, 35.3 | 39.1, 37.6 |
 | The same with `--memory-mb 32` too | 47.7, 36.0 | 59.8, 38.6 |
 
-When the target was met, files had 8.5 MB. So they are most of the loss, and 3f2bd40 misses too, at 48 to 55 MB. Why 2 to 4 MB more are anonymous was not traced.
+When the target was met, files had 8.5 MB. So they are most of the loss. 3f2bd40 peaked at 48 to 55 MB here, and at
+47 to 50 [on an idle machine](figures-of-the-real-programs.md). Why 2 to 4 MB more are anonymous was not traced.
 
 The last row shows a bug that both have, and is the likely cause of the 77 MB. A block that waits for its solve cannot be spilled, nor can the blocks of a
 payload that waits to be stored. But symbols were refused only while their journal lagged. So a link that outran the solver had no bound, and
@@ -52,7 +53,7 @@ Large, routine payloads now pause while such jobs hold more than one payload may
 | `--memory-mb 32`, frames of 200 bytes, one core | 36.1, 37.6 | 30.5, 31.6 |
 | No limit, frames of 200 bytes | 39.8, 37.1, 37.5 | 38.7, 40.3, 38.9 |
 
-The simulator's records are the same with it, byte for byte, on an hour of `day-real`, on `churn` and on `pass-8mb`.
+The simulator's records are the same with it, byte for byte, on an hour of `day-real` and on seven other cases, among them `churn` and `rush-hour`.
 
 The miss stays, and a device of 32 MB can still pass its limit by a few MB. A payload of 8 MB is stored in one piece, beside its solved blocks, while others
 arrive. Storing it in steps would change when simulated devices activate. One heap for all threads gave 34 to 39 anonymous MB in frames of
