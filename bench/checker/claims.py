@@ -506,6 +506,12 @@ def publications_stand(history: History) -> Faults:
                 if original["t0"] < revoked["t1"] and original["version"] != shown["version"]:
                     yield original | {"node": revoked["node"], "flags": ["--urgent"], "t0": end, "t1": end}
 
+    def is_unsent_repeat(shown: Event) -> bool:
+        """Whether `revoke` signed this version, and a release that includes it replaced it before it was sent."""
+        is_revoked = any(one["epoch"] == shown["version"] >> 40 for one in history.of["keys-revoked"])
+        heirs = (one for one in history.of["signed"] if (one["cls"], one["urgent"]) == (shown["cls"], shown["version"]))
+        return is_revoked and any(heirs) and not any(history.published_as(shown))
+
     for publish in history.of["publish"]:
         during = [fault for fault in faults if fault["t0"] < publish["t1"] and publish["t0"] < fault["t1"]]
         rivals = (other for other in history.of["publish"] if other["cls"] == publish["cls"] and other is not publish)
@@ -533,7 +539,7 @@ def publications_stand(history: History) -> Faults:
         causes = {
             OVERTAKEN: overlaps
             or any(not history.knowledge.are_in_order(one, publish) or is_undated(one, publish) for one in apart),
-            UNREVIEWED: (bool(repeated) and history.doubts.must_refuse(publish))
+            UNREVIEWED: ((bool(repeated) or any(map(is_unsent_repeat, named))) and history.doubts.must_refuse(publish))
             or (not is_urgent(publish) and any(is_unreviewed(one, publish) for one in apart + forgotten)),
             RESTORED: is_doubted and history.doubts.may_be_restored(publish),
             MISSED_EPOCH: is_doubted and history.doubts.may_have_missed_epoch(publish),

@@ -179,6 +179,8 @@ def remote_lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     lower = {cls: 1 for cls in head["versions"]}
     yield remote_claims.mirrors_stay_whole, "went back", [head | later | {"versions": lower}]
     yield remote_claims.mirrors_stay_whole, "went back", [head | later | {"versions": {}}]
+    ahead = head | later | {"epoch": 90, "versions": dict.fromkeys(lower, (90 << 40) + 1)}
+    yield remote_claims.mirrors_stay_whole, "went back", [ahead, head | {"t0": later["t0"] + 1, "t1": later["t1"] + 1, "epoch": 89}]
     yield remote_claims.mirrors_stay_whole, "torn", [head | later | {"versions": None}]
     yield remote_claims.mirrors_stay_whole, "lacks", [head | later | {"missing": [1]}]
     yield remote_claims.budgets_cap_bills, "billed", [bill | {"t1": bill["t1"] + 1, "bytes": bill["bytes"] + bill["budget"] // 2}]

@@ -45,7 +45,9 @@ def mirrors_stay_whole(history: History) -> Faults:
         for cls, version in first["versions"].items() if first["versions"] and second["versions"] is not None else []:
             # A new root may end the key that signed a class.
             is_ended = cls not in second["versions"] and first["epoch"] < second["epoch"]
-            if second["versions"].get(cls, 0) < version and not is_ended and not was_lost(version, second["t1"]):
+            # A writer that lacks a root cannot verify what that signed, once the mirror has lost it too.
+            is_unproven = second["epoch"] < version >> 40 and was_lost((second["epoch"] + 1) << 40, second["t1"])
+            if second["versions"].get(cls, 0) < version and not (is_ended or is_unproven or was_lost(version, second["t1"])):
                 yield "the head went back", (cls, first, second)
 
 
