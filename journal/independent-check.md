@@ -186,3 +186,57 @@ Four further complaints, all in runs as short as CI's, were the checker's faults
 | `conflicts_are_loud`, once | An issuer published urgently 0.6 s after its rebuild. Devices then reported the urgent release that it had forgotten, and it rightly showed a conflict. | Only such late news is excused. The alarm must still be gone at the end. |
 
 Nothing else in the checker or the explorer is looser than at 3f2bd40 without a cause in the journal or beside the code.
+
+### How often the short runs fail
+
+CI's two commands then ran 54 times, half of them with CI's seed, as the code and the checker changed. The load average was 70 to 300.
+
+| Program | In the yard | With `--bucket` | Failures |
+|---|---|---|---|
+| 9ccc8344 | 11 | 3 | none |
+| 4a27745a | 25 | 4 | `conflicts_are_loud` and the staged bundle, both above, and a date that was 25 ms early |
+| 49c45bd1 | 5 | | A date that was 34 ms early |
+| acb6f59e | 5 | 1 | none |
+
+The early dates were the product's fault, and are [fixed](bugs/release-dated-before-its-command.md). No run of these broke `honest_max_age`.
+
+## The fourth check
+
+The model that made the second reading made this too.
+
+### What the manual has gained
+
+| Promise | Checked by |
+|---|---|
+| `--max-age` remembers a revocation across restarts and new keys, until that or a later publication is active | `honest_max_age` |
+| A class that only a thief announced stops failing `--max-age` | not checked here |
+| Slices get a release past a hidden liar, and a gateway serves its idle guests' subscriptions | not checked here |
+| Files of keys, roots and proposals have limits, and a fast link does not fill the memory | not checked here |
+
+### The runs
+
+Each had `--duration 60`, and the earlier program was 3f2bd40. The load average was 120 to 300, on 32 cores. 02a26085 differs from acb6f59e only in a mirror's status.
+
+| Program | Seed | Options | Publications acknowledged | Healed in | Claims that did not hold |
+|---|---|---|---|---|---|
+| 4a27745a | 41 | `--remote --earlier` | 288 | 225 s | none |
+| acb6f59e | 51 | `--remote` | 320 | 498 s | `mirrors_stay_whole`, `publications_stand` |
+| acb6f59e | 52 | `--remote --earlier` | 386 | One truck never did | `converges`, `hooks_run`, `nothing_crashes`, `mirrors_stay_whole` |
+| acb6f59e | 53 | `--bucket` | 210 | 30 s | none |
+| 02a26085 | 54 | `--remote` | 292 | 235 s | none |
+| 02a26085 | 55 | `--bucket` | 189 | 139 s | none |
+
+No run showed unsigned bytes, a device's version that went back, a lost bundle, too low an age or a wrong pass of `--max-age`.
+
+| Complaint | Cause | Outcome |
+|---|---|---|
+| A truck with a budget of 1 MB had no bundle of its urgent class, 17 minutes after its last fault | Not traced. It had been wiped and restored, and one of its two gateways ran 3f2bd40. With 547 kB shown as left, it was billed about 200 bytes a minute for ten minutes, and logged that the gateways answered only with challenges. | [Open](../docs/known-issues.md#links-with-a-budget) |
+| A `publish` had not ended after two minutes | Not traced. A `revoke` and a `rotate` ran meanwhile, and 104 other publications were acknowledged. | [Open](../docs/known-issues.md#the-issuer) |
+| A mirror's head went back to an earlier epoch | The checker had deleted a root from the mirror. In seed 51, a writer that had been restored to before that root then could not verify the later releases. They were back within 4 s. | The claim excuses a deleted root, as it did a deleted release. It then holds on both records. |
+| `publications_stand` | A refusal named a version that `revoke` had signed, and that was replaced before it was sent. So the checker did not know it. | It is allowed where `jobs_wait_for_review` demands a refusal. Seed 51's record then passes. |
+
+### What earlier releases stored
+
+Each of 5574b7b, 007dd0e, c62db97 and 3f2bd40 made 165 publications in five classes, a rotation, three parcels and three devices, of which one was killed. 02a26085 showed the same log, versions and bytes.
+It served newcomers from those devices, imported the parcels, and published, rotated and passed the audit. The next five releases cost each device under 4 kB. The issuers of the last three could roll back to each of the five
+versions that were tried, and that of 5574b7b to only the latest of them.
