@@ -113,3 +113,5 @@ machine, over seeds 1 and 2, or seed 1 for the last row.
 | 3f2bd40 | 3f2bd40 | 3.95; 7.7 | 3.94; 8.3 |
 | 3f2bd40 | with capsules | 3.92; 8.5 | |
 | with capsules | 3f2bd40, which skips capsules | 58; 121 | |
+
+With the fountain's revisions and the later fixes, seeds 1 to 3 give a real mean of 3.18 s and a C99 of 5.68, against 3.16 and 5.88 simulated.
