@@ -126,11 +126,9 @@ fn read_objects(
         files.into_iter().filter_map(|path| Some((key_of(path.file_name()?.to_str()?)?, path))).collect();
     for (key, path) in &files {
         let Key::Release(class, version) = key else { continue };
-        let verify = |bytes: Bytes| trust.verify_release(&Statement::from_bytes(&bytes).ok()?).ok();
+        let verify = |bytes: Bytes| trust.verify_release(&Statement::from_bytes(&bytes).ok()?).ok()?.at(*version);
         match patience.read(|| disk.read_if_present(path)).map(|bytes| bytes.and_then(verify)) {
-            Ok(Some(release)) if (&release.class, release.version) == (class, *version) => {
-                cached.releases.push(release)
-            }
+            Ok(Some(release)) if release.class == *class => cached.releases.push(release.general()),
             // The floor has its own release.
             Err(_) if floor.mark(class).is_none_or(|mark| mark.version != *version) => rest.unread.push(path.clone()),
             _ => rest.unsound.push(path.clone()),
@@ -161,5 +159,5 @@ fn read_objects(
 }
 
 fn payloads_of(releases: impl Iterator<Item = Release>) -> Vec<PayloadId> {
-    releases.flat_map(|release| release.payloads().map(|spec| spec.id).collect::<Vec<_>>()).collect()
+    releases.flat_map(|release| release.all_payloads().map(|spec| spec.id).collect::<Vec<_>>()).collect()
 }

@@ -34,7 +34,13 @@ impl Mark {
     }
 
     fn body(&self) -> Option<ReleaseBody> {
-        ReleaseBody::unverified(&self.statement).ok()
+        let general = ReleaseBody::unverified(&self.statement).ok()?;
+        general.staged_body().filter(|staged| staged.version == self.version).or(Some(general))
+    }
+
+    /// A statement with a rollout describes two releases, and the version says which of them was active.
+    fn release(&self, trust: &Trust) -> Option<Release> {
+        trust.verify_release(&self.statement).ok()?.at(self.version)
     }
 
     /// Whether activating `release` would go back on nothing.
@@ -163,12 +169,12 @@ impl FloorRecord {
 
     /// The release of each class's highest version.
     pub fn releases<'a>(&'a self, trust: &'a Trust) -> impl Iterator<Item = Release> + 'a {
-        self.marks.values().filter_map(|mark| trust.verify_release(&mark.statement).ok())
+        self.marks.values().filter_map(|mark| mark.release(trust))
     }
 
     pub fn to_floor(&self, trust: &Trust) -> Floor {
         let versions = self.marks.iter().map(|(class, mark)| (class.clone(), mark.version));
-        let minimums = self.minimums.values().filter_map(|mark| trust.verify_release(&mark.statement).ok());
+        let minimums = self.minimums.values().filter_map(|mark| mark.release(trust));
         Floor { enrolled: self.enrolled, versions: versions.collect(), minimums: minimums.collect() }
     }
 

@@ -63,8 +63,9 @@ impl Store {
                 }
             }
             // The node takes what is listed to be in the cache, and an old floor is noticed only by that copy.
+            let release = release.general();
             if is_writable && !recovered.releases.contains(&release) {
-                let _ = self.write(&Key::Release(class, version), release.statement().to_bytes().into());
+                let _ = self.write(&Key::Release(class, release.version), release.statement().to_bytes().into());
             }
             add_release(&mut recovered, release);
         }
@@ -75,14 +76,17 @@ impl Store {
     /// A signed bundle in `active/` that the floor has not reached shows that the floor is old or lost.
     fn learn_from_data(&mut self, floor: &mut FloorRecord, recovered: &Recovered, files: &[(PathBuf, Entry)]) {
         let mut releases = recovered.releases.clone();
+        releases.extend(recovered.releases.iter().filter_map(Release::staged).cloned());
         releases.sort_by_key(|release| release.version);
         for release in &releases {
             let (class, path) = (&release.class, self.paths.active(&release.class));
             // The same bytes may have had two versions. The later was active, or is about to be if the root upholds it.
             // If not, it was active only if the floor's is gone, since the cache always has the active one's release.
+            // Nor is a staged release about to be active, since only the node knows whether the device may have it.
             let is_cached = |bound: &Mark| releases.iter().any(|it| it.class == *class && it.version == bound.version);
             let follows = |bound: &Mark| {
-                let is_later = bound.version < release.version && recovered.trust.upholds(release);
+                let is_later =
+                    bound.version < release.version && recovered.trust.upholds(release) && !release.is_staged();
                 bound.admits(release) && (bound.sha256 != release.sha256 || is_later || !is_cached(bound))
             };
             // A trust file may list a higher version that only repeats what was decided before this bundle.

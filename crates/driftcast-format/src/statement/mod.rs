@@ -4,6 +4,7 @@
 //! [`Heartbeat`].
 
 mod approval;
+mod audience;
 mod delivery;
 mod description;
 mod envelope;
@@ -15,11 +16,13 @@ mod opa;
 mod packed;
 mod release;
 mod release_key;
+mod rollout;
 mod root;
 mod trust;
 mod trust_file;
 
 pub use approval::{Approval, Unapproved};
+pub use audience::{Audience, BadAudience, Draw, GroupName, MAX_GROUPS, Share};
 pub use delivery::{Checkpoint, Delivery, Gap, MAX_ENDING_BYTES, MAX_GAPS, MAX_SEGMENTS};
 pub use description::Description;
 pub use ed25519_dalek::SigningKey;
@@ -32,6 +35,7 @@ pub use lineage::{Awareness, BlindSpot, DecisionId, Lineage, Place, Rank, Signer
 pub use opa::{MAX_EMPTY_BUNDLE_BYTES, OpaClass};
 pub use release::{Release, ReleaseBody, ReleaseLead};
 pub use release_key::{Approver, Holder, MAX_APPROVERS, Panel, ReleaseKey};
+pub use rollout::{Rollout, RolloutTerms, STAGED_STEP};
 pub use root::{MAX_STAMP_BITS, RootBody, RootDraft};
 pub use trust::{FleetId, Trust};
 pub use trust_file::{TrustFile, TrustFileError};

@@ -21,8 +21,8 @@ fn skip<'a, T: serde::Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<&'a [u8]>
 impl Release {
     /// `None` if unpacking would not give the same statement, as with one of format 1.
     pub fn pack(&self, is_abridged: bool) -> Option<Vec<u8>> {
-        let packed = packed(self, self.statement(), is_abridged)?;
-        (Statement::unpack(&packed, Some(self))? == *self.statement()).then_some(packed)
+        let packed = packed(self.general_body(), self.statement(), is_abridged)?;
+        (Statement::unpack(&packed, Some(self.general_body()))? == *self.statement()).then_some(packed)
     }
 }
 

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use super::fields::Fields;
 use super::packed::packed;
 use super::{
-    Delivery, Head, Kind, Lineage, OpaClass, Place, Rank, SecretKey, Statement, StatementError, Trust, Unstamped,
-    require,
+    Delivery, Head, Kind, Lineage, OpaClass, Place, Rank, Rollout, RolloutTerms, STAGED_STEP, SecretKey, Statement,
+    StatementError, Trust, Unstamped, require,
 };
+use crate::payload::PayloadSpec;
 use crate::{ClassName, MAX_BUNDLE_BYTES, Timestamp, Version, encoding};
 
 /// The ids of a release's fields. Both are critical.
@@ -40,6 +41,8 @@ pub struct ReleaseBody {
     pub opa: Option<OpaClass>,
     /// How the bundle travels.
     pub delivery: Delivery,
+    /// Another bundle that some devices activate in place of this one.
+    pub rollout: Option<Box<Rollout>>,
 }
 
 impl Deref for ReleaseBody {
@@ -66,6 +69,10 @@ pub(super) type Bundle = (i64, u64, [u8; 32]);
 
 fn urgent_of(version: Version, back: Option<u64>) -> Option<Version> {
     back.map_or(Some(0), |back| version.0.checked_sub(back)).map(Version)
+}
+
+fn staged_version(general: Version) -> Version {
+    Version(general.0.saturating_add(STAGED_STEP))
 }
 
 impl<'a> ReleaseLead<'a> {
@@ -103,6 +110,26 @@ impl ReleaseBody {
             && (goes_back_across_roots || self.place().overlooks(urgent))
     }
 
+    /// The staged release of its rollout. It follows this one, and stands to all others as this one does.
+    pub fn staged_body(&self) -> Option<Self> {
+        let Rollout { len, sha256, delivery, .. } = self.rollout.as_deref()?.clone();
+        let (version, repeats) = (staged_version(self.version), self.repeats.map(staged_version));
+        let restates = self.lineage.restates.map(|(first, urgent)| (staged_version(first), urgent));
+        let lineage = Lineage { restates, ..self.lineage.clone() };
+        Some(Self { version, repeats, lineage, len, sha256, delivery, retires: false, rollout: None, ..self.clone() })
+    }
+
+    /// The highest version that the statement uses. The class's next release must be above it.
+    pub fn top_version(&self) -> Version {
+        if self.rollout.is_some() { staged_version(self.version) } else { self.version }
+    }
+
+    /// The release's own payloads, and then those that only its staged release has.
+    pub fn all_payloads(&self) -> impl Iterator<Item = &PayloadSpec> {
+        let staged = self.rollout.iter().flat_map(|rollout| rollout.delivery.payloads());
+        self.payloads().chain(staged.filter(|spec| self.payloads().all(|own| own.id != spec.id)))
+    }
+
     /// Where it stands in its class's history.
     pub fn place(&self) -> Place<'_, 32> {
         let content = (self.sha256, self.retires);
@@ -121,6 +148,7 @@ impl ReleaseBody {
         fields.put(RETIRES, self.retires.then_some(()));
         self.lineage.write(self.decision(), &mut fields);
         self.opa.iter().for_each(|opa| opa.write(&mut fields));
+        self.rollout.iter().for_each(|rollout| rollout.write(&mut fields));
         fields.write(&mut out);
         out
     }
@@ -136,11 +164,11 @@ impl ReleaseBody {
         let (delivery, mut fields) = Delivery::read(format, bytes)?;
         let (repeats, retires) = (fields.take(REPEATS)?, fields.take::<()>(RETIRES)?.is_some());
         let lineage = Lineage::read(repeats.unwrap_or(version), &mut fields)?;
-        let opa = OpaClass::read(&mut fields)?;
+        let (opa, rollout) = (OpaClass::read(&mut fields)?, Rollout::read(&mut fields)?);
         fields.refuse_critical()?;
         let issued = Timestamp(version.counter().wrapping_sub(early as u64));
         let (class, urgent) = class.parse().ok().zip(urgent_of(version, back)).ok_or(StatementError::Malformed)?;
-        Ok(Self { class, version, urgent, issued, len, sha256, repeats, retires, lineage, opa, delivery })
+        Ok(Self { class, version, urgent, issued, len, sha256, repeats, retires, lineage, opa, delivery, rollout })
     }
 
     pub(super) fn validate(&self) -> Result<(), StatementError> {
@@ -148,6 +176,19 @@ impl ReleaseBody {
         require(self.urgent <= self.decision(), "the urgent version is newer than the release's decision")?;
         require(self.len <= MAX_BUNDLE_BYTES, "the bundle is over the limit of 100 MB")?;
         require(!self.retires || self.len == 0, "a release that retires its class has a bundle")?;
+        if let Some(rollout) = &self.rollout {
+            let place = self.place();
+            require(
+                place.urgent() != place.id().version,
+                "an urgent release is for everyone, and has no stage or date",
+            )?;
+            let has_room = |version: Version| version.counter() <= Version::MAX_COUNTER - STAGED_STEP;
+            require(
+                has_room(self.version) && has_room(self.decision()),
+                "the epoch has no version for a staged release",
+            )?;
+            rollout.validate()?;
+        }
         self.delivery.validate()
     }
 }
@@ -164,10 +205,21 @@ impl Unstamped {
 
 /// A release that a key which may sign its class has signed.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Release(Arc<(ReleaseBody, Statement, PackedBytes)>);
+pub struct Release {
+    signed: Arc<Signed>,
+    /// Set if this is the statement's general release, and it has a staged one.
+    staged: Option<Arc<Release>>,
+}
 
-/// The packed statement's length, in full and abridged. It is kept because each shard of a flood is held against it.
-type PackedBytes = [Option<usize>; 2];
+#[derive(Debug, PartialEq, Eq)]
+struct Signed {
+    body: ReleaseBody,
+    statement: Statement,
+    /// The packed statement's length, in full and abridged. It is kept because each shard of a flood is held against it.
+    packed_bytes: [Option<usize>; 2],
+    /// Set if this is the statement's staged release.
+    general: Option<Arc<Signed>>,
+}
 
 impl Release {
     /// `statement`'s head must have passed [`Trust::check_head`].
@@ -180,18 +232,53 @@ impl Release {
             return Err(StatementError::KeyNotAllowed);
         }
         let packed_bytes = [false, true].map(|is_abridged| Some(packed(&body, statement, is_abridged)?.len()));
-        Ok(Self(Arc::new((body, statement.clone(), packed_bytes))))
+        let sign = |body, general| Arc::new(Signed { body, statement: statement.clone(), packed_bytes, general });
+        let signed = sign(body, None);
+        let staged = signed.body.staged_body().map(|body| sign(body, Some(signed.clone())));
+        Ok(Self { signed, staged: staged.map(|signed| Arc::new(Self { signed, staged: None })) })
+    }
+
+    /// The staged release that the same statement describes, if this is the general release of a rollout.
+    pub fn staged(&self) -> Option<&Self> {
+        self.staged.as_deref()
+    }
+
+    /// Whether this is the staged release of a rollout. Its version is then not that of its statement's head.
+    pub fn is_staged(&self) -> bool {
+        self.signed.general.is_some()
+    }
+
+    /// The release that the statement is to everyone outside its rollout. That is this one, unless this is staged.
+    pub fn general(&self) -> Self {
+        let general = |signed| Self { signed, staged: Some(Arc::new(self.clone())) };
+        self.signed.general.clone().map_or_else(|| self.clone(), general)
+    }
+
+    /// The body of [`Self::general`].
+    pub fn general_body(&self) -> &ReleaseBody {
+        &self.signed.general.as_ref().unwrap_or(&self.signed).body
+    }
+
+    /// Whichever of the statement's releases has this version.
+    pub fn at(&self, version: Version) -> Option<Self> {
+        let general = self.general();
+        general.staged().cloned().into_iter().chain([general]).find(|release| release.version == version)
+    }
+
+    /// The terms of the statement's rollout, whichever of its two releases this is.
+    pub fn rollout_terms(&self) -> Option<&RolloutTerms> {
+        self.general_body().rollout.as_ref().map(|rollout| &rollout.terms)
     }
 
     /// The length of what [`Self::pack`] gives, if it gives anything.
     #[doc(hidden)]
     pub fn packed_bytes(&self, is_abridged: bool) -> Option<usize> {
-        self.0.2[usize::from(is_abridged)]
+        self.signed.packed_bytes[usize::from(is_abridged)]
     }
 
     /// As it was signed, to be stored or passed on.
     pub fn statement(&self) -> &Statement {
-        &self.0.1
+        &self.signed.statement
     }
 
     /// Whether what follows this release up to `later` costs more than it does itself, and more than `cheap_bytes`.
@@ -210,6 +297,6 @@ impl Deref for Release {
     type Target = ReleaseBody;
 
     fn deref(&self) -> &ReleaseBody {
-        &self.0.0
+        &self.signed.body
     }
 }

@@ -491,6 +491,7 @@ fn build(
         retires,
         lineage: basis.lineage.clone(),
         opa,
+        rollout: None,
         delivery: built.delivery.clone(),
     };
     Ok((body, bundle, built))

@@ -53,6 +53,7 @@ pub fn signed_with(trust: &Trust, class: &str, counter: u64, bytes: Bytes, paylo
         repeats: None,
         lineage: Default::default(),
         opa: None,
+        rollout: None,
         retires: false,
         delivery: Delivery::new(Checkpoint { position: 0, payload }, 0, vec![]),
     };

@@ -158,6 +158,7 @@ impl Signer {
             repeats: None,
             lineage: Default::default(),
             opa: None,
+            rollout: None,
             retires: false,
             delivery: Delivery::new(
                 Checkpoint { position, payload: payloads[0].0 },
