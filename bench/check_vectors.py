@@ -209,6 +209,16 @@ def check_stream(release: Release, crown: bytes) -> None:
     require(root == stream.root == crown, "tree of the stream")
 
 
+def check_rollout(release: Release, stream: Statement) -> None:
+    """The staged bundle has the delivery of the stream's release."""
+    field, data = Reader(release.fields[66]), bytes(i % 251 for i in range(1000))
+    terms = field.uint(), field.items(field.blob), field.option(field.uint)
+    require(terms == (500, [b"depot"], 180_000_000_000) and release.urgent != release.version, "terms of the rollout")
+    require((field.uint(), field.take(32)) == (len(data), h(data)), "staged bundle")
+    require(field.blob() == stream.body.data.split(h(BUNDLE))[1], "staged delivery")
+    field.end()
+
+
 def check_shards(frames: list[bytes], statement: Statement, release: Release) -> None:
     """The capsule has the last 100 bytes of the stream but for the statement's tail, and the statement abridged."""
     body, (stream,) = statement.body.data, release.segments
@@ -293,6 +303,7 @@ def main(path: str) -> None:
     stream = Release(statement, root)
     check_stream(stream, *vectors.pop("stream crown"))
     check_shards(vectors.pop("shard frame"), statement, stream)
+    check_rollout(Release(Statement(vectors.pop("rollout frame"), RELEASE), root), statement)
     check_heartbeat(Statement(vectors.pop("heartbeat frame"), HEARTBEAT), root, release)
     check_symbol(Reader(*vectors.pop("symbol frame, leaf 5")), release.checkpoint)
     check_beacon(Reader(*vectors.pop("advert and request")), root, release)

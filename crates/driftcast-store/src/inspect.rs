@@ -77,7 +77,7 @@ fn read(disk: &dyn Disk, paths: &Paths, is_running: bool, pause: &mut dyn FnMut(
         }
         let (cache, _) = read_cache(disk, paths, trust, &floor, &files, &Patience::default());
         let mut state = Recovered { active, ..cache };
-        absent.into_iter().for_each(|release| add_release(&mut state, release));
+        absent.into_iter().for_each(|release| add_release(&mut state, release.general()));
         return Ok(Inspection { state, used_bytes, disbelief });
     }
 }

@@ -2,8 +2,8 @@
 
 use driftcast_core::capsule::Capsule;
 use driftcast_core::payload::{CODEC_LINEAR, Coder};
-use driftcast_core::statement::{Delivery, Gap, ReleaseBody, Trust, Unstamped};
-use driftcast_core::{Now, sha256, wire};
+use driftcast_core::statement::{Delivery, Gap, ReleaseBody, Rollout, RolloutTerms, Trust, Unstamped};
+use driftcast_core::{Now, Timestamp, Version, sha256, wire};
 
 use crate::rig::*;
 
@@ -49,6 +49,17 @@ fn golden_vectors_are_the_ones_on_file() {
     let packed = signer.trust.verify_release(&statement).unwrap().pack(true).unwrap();
     let capsule = Capsule::new(body.class.id(), body.tip() - 100, &counting(997)[900..], &packed, 100).unwrap();
     vectors.extend(shards(capsule).skip(2).take(2).map(|frame| ("shard frame".to_string(), frame)));
+    let not_before = Some(Timestamp(180_000_000_000));
+    let terms = RolloutTerms { audience: "5%,group:depot".parse().unwrap(), not_before };
+    let rollout = Rollout { terms, len: 1000, sha256: sha256(&counting(1000)), delivery: body.delivery };
+    let body = ReleaseBody {
+        version: Version(body.version.0 + 1),
+        rollout: Some(rollout.into()),
+        ..ReleaseBody::clone(&published.release)
+    };
+    let statement = stamped(Unstamped::release(&body, &signer.trust, &signer.key, 200).unwrap(), 8);
+    let frames = wire::statement_frames(&statement, 200).unwrap();
+    vectors.extend(frames.into_iter().map(|frame| ("rollout frame".to_string(), frame)));
     for (len, symbol_size) in [(0, 1), (1000, 100), (50_001, 239), (300_000, 128)] {
         let (spec, merkle_cap) = Coder::with_symbol_size(counting(len).into(), symbol_size).run();
         let summary = [&spec.digest[..], &spec.root, &sha256(&merkle_cap.to_bytes())[..8]].concat();

@@ -60,3 +60,66 @@ impl Rollout {
         self.delivery.validate()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::{Checkpoint, GroupName, Lineage, ReleaseBody};
+    use super::*;
+    use crate::Version;
+    use crate::payload::{CODEC_LINEAR, PayloadSpec};
+
+    fn general(counter: u64) -> ReleaseBody {
+        let payload = PayloadSpec::from((CODEC_LINEAR, 40, 200, [0; 12], [0; 12]));
+        let delivery = Delivery::new(Checkpoint { position: 0, payload }, 0, vec![]);
+        let terms = RolloutTerms { audience: "5%,group:depot".parse().unwrap(), not_before: Some(Timestamp(9)) };
+        let staged = Delivery { recent_bytes: Some(7), ..delivery.clone() };
+        ReleaseBody {
+            class: "policy".parse().unwrap(),
+            version: Version::new(1, counter),
+            urgent: Version::new(1, 1),
+            issued: Timestamp(counter),
+            len: 1,
+            sha256: [1; 32],
+            repeats: None,
+            retires: false,
+            lineage: Lineage::default(),
+            opa: None,
+            delivery,
+            rollout: Some(Box::new(Rollout { terms, len: 2, sha256: [2; 32], delivery: staged })),
+        }
+    }
+
+    #[test]
+    fn a_rollout_reads_back() {
+        assert_eq!(ReleaseBody::from_bytes(FORMAT, &general(100).to_bytes()), Ok(general(100)));
+    }
+
+    #[test]
+    fn only_a_new_decision_leads_back_from_the_staged_bundle() {
+        let first = general(100);
+        let (staged, repeat) =
+            (first.staged_body().unwrap(), ReleaseBody { repeats: Some(first.version), ..general(300) });
+        assert!(staged.may_follow(&first) && !first.may_follow(&staged));
+        assert!(repeat.staged_body().unwrap().may_follow(&staged) && !repeat.may_follow(&staged));
+        assert!(ReleaseBody { rollout: None, ..general(300) }.may_follow(&staged));
+    }
+
+    #[test]
+    fn a_rollout_may_not_be_urgent_or_reach_the_next_epoch_or_pass_a_limit() {
+        let last = Version::MAX_COUNTER - STAGED_STEP;
+        assert_eq!(general(last).validate(), Ok(()));
+        let (mut crowded, mut large) = (general(100), general(100));
+        crowded
+            .rollout
+            .as_mut()
+            .unwrap()
+            .terms
+            .audience
+            .groups
+            .extend((0..MAX_GROUPS).map(|n| n.to_string().parse::<GroupName>().unwrap()));
+        large.rollout.as_mut().unwrap().len = MAX_BUNDLE_BYTES + 1;
+        for body in [general(1), general(last + 1), crowded, large] {
+            assert!(body.validate().is_err(), "{body:?}");
+        }
+    }
+}

@@ -7,5 +7,6 @@ mod old_floors;
 mod old_stores;
 mod opening;
 mod rig;
+mod rollouts;
 mod space;
 mod watching;

@@ -7,8 +7,8 @@ use driftcast_store::{Enrolment, Store};
 use crate::rig::*;
 
 /// Activates a bundle as a node does, which keeps its release in the cache too.
-fn activate(store: &Store, bundle: &VerifiedBundle) -> Result<(), StorageError> {
-    let release = bundle.release();
+pub fn activate(store: &Store, bundle: &VerifiedBundle) -> Result<(), StorageError> {
+    let release = bundle.release().general();
     store.write(&Key::Release(release.class.clone(), release.version), release.statement().to_bytes().into())?;
     store.activate(bundle)
 }
