@@ -166,4 +166,6 @@ pub struct Boot {
     pub id: Option<u64>,
     /// Whether a hardware clock keeps the time while the power is off.
     pub has_hardware_clock: bool,
+    /// How far that clock is ahead of the wall clock. It falls if the wall clock alone is set forward.
+    pub hardware_lead_ms: i64,
 }

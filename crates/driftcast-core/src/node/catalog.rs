@@ -373,7 +373,7 @@ impl Catalog {
         if self.heartbeat.as_ref().is_some_and(|heartbeat| clock.hear(now, heartbeat.time)) {
             self.fresh_heartbeat = self.heartbeat.clone();
         }
-        clock.differs_from(&before)
+        clock.differs_from(&before) || (clock.has_moved_earliest(&before, now) && super::witnesses::has_schedule(self))
     }
 
     /// Notes that the heartbeats which still count had been heard by `now`.

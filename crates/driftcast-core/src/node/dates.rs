@@ -16,6 +16,10 @@ impl Dates {
         self.0.entry(issued).or_insert(millis(now));
     }
 
+    pub fn heard_ms(&self, issued: Timestamp) -> Option<i64> {
+        self.0.get(&issued).copied()
+    }
+
     pub fn has(&self, issued: Timestamp) -> bool {
         self.0.contains_key(&issued)
     }

@@ -44,6 +44,7 @@ mod state;
 mod status;
 mod timers;
 mod waypoint;
+mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet};
 

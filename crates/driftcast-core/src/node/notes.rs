@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::catalog::Catalog;
 use super::clock::{Clock, LoneStep, SavedClock};
+use super::witnesses::Record;
 use crate::statement::Statement;
 use crate::{ClassId, Timestamp, Uptime, Version, encoding, sha256};
 
@@ -37,12 +38,13 @@ impl Notes {
     pub fn of(catalog: &Catalog, clock: &Clock, now: Uptime) -> Self {
         let heard = catalog.classes.iter().map(|(id, class)| (*id, class.dates.saved(clock)));
         let own = Self::of_clock(clock, now);
+        let earliest = Record::of(catalog, clock, now).map(Record::to_entries).unwrap_or_default();
         Self {
             clock: own.clock,
             heartbeat: catalog.heartbeat.as_ref().map(|heartbeat| heartbeat.statement().clone()),
             confirmed: catalog.classes.iter().filter_map(|(id, class)| Some((*id, class.confirmed?))).collect(),
             heard: heard.filter(|(_, dates)| !dates.is_empty()).collect(),
-            heartbeats_heard: [catalog.heartbeat_dates.saved(clock), own.heartbeats_heard].concat(),
+            heartbeats_heard: [catalog.heartbeat_dates.saved(clock), own.heartbeats_heard, earliest].concat(),
             twin_root: catalog.twin_root.clone(),
             rumours: catalog.rumours().collect(),
         }
@@ -52,6 +54,11 @@ impl Notes {
         let saved = clock.saved(now);
         let proof = saved.proven_ms.map(|proven_ms| (PROOF, Timestamp::from_unix_ms(proven_ms)));
         Self { clock: Some(saved), heartbeats_heard: proof.into_iter().collect(), ..Self::default() }
+    }
+
+    /// What was saved of the earliest time, and the clock at that moment.
+    pub fn earliest(&self) -> Option<(Record, SavedClock)> {
+        Record::from_entries(&self.heartbeats_heard).zip(self.clock)
     }
 
     /// Gives a catalog everything but the clock. If the notes were read late, what it has heard since stands.

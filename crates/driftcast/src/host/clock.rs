@@ -32,9 +32,11 @@ pub struct Clock {
 /// fixed date, and the system then resumes from the last time that it saved.
 pub(crate) fn this_boot() -> Boot {
     let id = fs::read("/proc/sys/kernel/random/boot_id").ok().map(|text| driftcast_core::sha256(&text));
+    let lead_ms = hardware_leads_ms().filter(|lead_ms| lead_ms.abs() < 86_400_000).min();
     Boot {
         id: id.and_then(|hash| hash.first_chunk().copied()).map(u64::from_le_bytes),
-        has_hardware_clock: hardware_leads_ms().any(|lead_ms| lead_ms.abs() < 86_400_000),
+        has_hardware_clock: lead_ms.is_some(),
+        hardware_lead_ms: lead_ms.unwrap_or(0),
     }
 }
 

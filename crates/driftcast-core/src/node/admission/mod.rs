@@ -21,7 +21,7 @@ use super::files::Files;
 use super::job::Task;
 use super::payloads::Payloads;
 use super::timers::Timer;
-use super::{Config, Event, LinkId};
+use super::{Config, Event, LinkId, witnesses};
 use crate::parcel::{Candidate, OpenParcel};
 use crate::statement::{
     Assembly, Description, Head, Heartbeat, Kind, Release, ReleaseBody, ReleaseLead, Statement, StatementError, meets,
@@ -39,7 +39,7 @@ pub struct Admission {
 /// What admission reads of the node, and what it changes.
 pub struct Context<'a> {
     pub config: &'a Config,
-    pub clock: &'a Clock,
+    pub clock: &'a mut Clock,
     pub payloads: &'a Payloads,
     pub catalog: &'a mut Catalog,
     pub files: &'a mut Files,
@@ -270,6 +270,8 @@ impl Admission {
         let extended = cx.catalog.trust.extend(statement);
         extended.inspect_err(|_| self.objections.show_roots(now, cx.agenda))?;
         cx.catalog.rotated();
+        cx.clock.forget_witnesses();
+        witnesses::hear_held(cx.catalog, cx.clock, now);
         if cx.catalog.rumours().next().is_some() {
             cx.files.save_notes_early(now, cx.catalog, cx.clock, cx.agenda);
         }
@@ -306,8 +308,10 @@ impl Admission {
         cx.agenda.counters.refused.fallback_evicted +=
             u64::from(!class.in_between.has_free_place(release.version) && release.version < class.newest_version());
         class.take(release.clone(), now);
+        let is_pressing = class.lacks_urgent(release.urgent);
+        witnesses::hear_release(&release, &cx.catalog.trust, cx.clock, now);
         // If its date turns out to be wrong, nothing else would show how long the device has had it.
-        match class.lacks_urgent(release.urgent) {
+        match is_pressing {
             true => cx.files.put_off_notes(now, cx.agenda),
             false => cx.files.save_notes_early(now, cx.catalog, cx.clock, cx.agenda),
         }

@@ -8,13 +8,17 @@
 //!
 //! The time is the latest of the three. A step back therefore changes nothing, and a step forward counts only while it
 //! lasts. The time is unknown after a boot that nothing timed, and while heartbeats show the clock to be slow.
+//!
+//! That time leans late, so that no age is too low. Schedules need the opposite, which [`earliest`] gives.
 
+mod earliest;
 mod pace;
 #[cfg(test)]
 mod tests;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::earliest::{Earliest, SavedEarliest, Signed};
 pub use self::pace::Pace;
 use crate::{Boot, Now, Timestamp, Uptime};
 
@@ -86,7 +90,11 @@ impl SavedClock {
     /// Whether sums with these numbers are safe from overflow.
     pub fn is_sane(&self) -> bool {
         let times = [self.uptime_ms, self.wall_ms, self.kept_ms, self.signed.unwrap_or_default().0];
-        times.iter().chain(&self.proven_ms).all(|ms| ms.unsigned_abs() < 1 << 58)
+        times.iter().chain(&self.proven_ms).all(Self::is_sane_ms)
+    }
+
+    pub fn is_sane_ms(ms: &i64) -> bool {
+        ms.unsigned_abs() < 1 << 58
     }
 }
 
@@ -107,6 +115,9 @@ pub struct Clock {
     /// heartbeat lowers it.
     proven_ms: Option<i64>,
     pace: Pace,
+    /// Whether the last heartbeat kept pace with an earlier one.
+    has_kept_pace: bool,
+    earliest: Earliest,
     lone_step: LoneStep,
     /// How much of the kept time's advance at this start may be owed to a step that the boot undid.
     doubted_ms: i64,
@@ -140,6 +151,8 @@ impl Clock {
             signed,
             proven_ms: None,
             pace,
+            has_kept_pace: false,
+            earliest: Earliest::default(),
             lone_step,
             doubted_ms,
             lag_before_gap_ms,
@@ -201,6 +214,7 @@ impl Clock {
             // A hardware clock that ran fast has carried the signed time too far as well.
             self.signed.iter_mut().for_each(|(signed_ms, _)| *signed_ms -= (self.kept_ms - wall_ms).max(0));
             self.proven_ms = Some(wall_ms);
+            self.note_served(now);
             self.believe_wall();
         }
         self.differs_from(&before)
@@ -254,6 +268,8 @@ impl Clock {
         if is_set_forward || is_set_back {
             self.believe_wall();
         }
+
+        self.witness_heartbeat(now, time, paced_ms.is_some());
 
         // A late heartbeat must not make a slow clock forget that it is slow. The earlier bound is given up only if the
         // issuer has set its own clock back, or something better bears the device's clock out.

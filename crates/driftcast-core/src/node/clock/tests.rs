@@ -64,7 +64,7 @@ struct World {
 
 impl World {
     fn new(has_hardware_clock: bool, error_ms: i64) -> Self {
-        let boot = Boot { id: Some(0), has_hardware_clock };
+        let boot = Boot { id: Some(0), has_hardware_clock, hardware_lead_ms: 0 };
         let now = Now { uptime: Uptime(0), wall_ms: START_MS + error_ms, wall_trusted: false };
         let (clock, has_the_time) = (Clock::new(None, boot, now), error_ms == 0);
         Self { clock, boot, now, true_ms: START_MS, started_ms: START_MS, heard_ms: 0, bound_ms: 0, has_the_time }

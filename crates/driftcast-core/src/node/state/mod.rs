@@ -33,7 +33,7 @@ use super::notes::Notes;
 use super::payloads::Payloads;
 use super::plan::{Setbacks, Wanted};
 use super::timers::Timer;
-use super::{Config, status};
+use super::{Config, status, witnesses};
 use crate::parcel::{Candidate, OpenParcel};
 use crate::storage::{Cached, Recovered};
 use crate::{Now, Uptime};
@@ -102,7 +102,9 @@ impl State {
         let is_first_run =
             [notes.clock, spare.clock].iter().any(|saved| saved.is_none_or(|saved| saved.boot != boot.id))
                 && clock.is_lost_at_boot();
+        let earliest = notes.earliest();
         notes.remind(&mut catalog, &clock, now.uptime);
+        witnesses::resume(earliest, &catalog, &mut clock, now);
         catalog.tell_dates(&mut clock, now.uptime);
         catalog.note_awaited(&clock);
         let mut agenda = Agenda::new(config.memory_bytes);

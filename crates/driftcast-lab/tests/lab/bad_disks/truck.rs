@@ -62,7 +62,7 @@ impl Truck {
             issuer,
             disk: FakeDisk::new(0),
             config: Config::default(),
-            boot: Boot { id: Some(0), has_hardware_clock: false },
+            boot: Boot { id: Some(0), has_hardware_clock: false, hardware_lead_ms: 0 },
             now: Now { uptime: Uptime(0), wall_ms: START_MS, wall_trusted: false },
             true_ms: START_MS,
             rejected: None,
