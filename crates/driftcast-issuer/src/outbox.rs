@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::task::Poll;
 
-use driftcast_format::parcel::{self, Parcel};
+use driftcast_format::parcel::{self, Parcel, ParcelPayload};
+use driftcast_format::payload::{PayloadId, PayloadSpec};
 use driftcast_format::statement::Release;
 use driftcast_format::{Bytes, ClassName, Version};
 
@@ -39,9 +40,15 @@ pub struct Cursor {
     withheld: BTreeMap<ClassName, (Release, bool)>,
     /// The releases whose payloads are being downloaded.
     begun: BTreeMap<ClassName, (Entry, Release)>,
+    /// The classes whose release was handed over without some payload of its staged release.
+    unstaged: BTreeSet<ClassName>,
 }
 
 impl Cursor {
+    fn has_handed_all_of(&self, release: &Release) -> bool {
+        self.releases.get(&release.class) == Some(release) && !self.unstaged.contains(&release.class)
+    }
+
     pub(crate) fn withheld(&self) -> Vec<ClassName> {
         self.withheld.keys().cloned().collect()
     }
@@ -83,7 +90,7 @@ fn add_shortcut(
     let is_shortcut = |it: &&Release| it.decision() == newest.urgent && parcel::is_worth_carrying(it, newest);
     let Some(urgent) = shelf.releases.iter().find(is_shortcut) else { return Ok(()) };
     let steps = urgent.payloads().take(urgent.segments.len().max(1));
-    let extra = steps.filter(|spec| newest.payloads().all(|own| own != *spec));
+    let extra = steps.filter(|spec| newest.all_payloads().all(|own| own != *spec));
     let payloads = extra.map(|spec| downloads::read_from(&shelf, spec)).collect::<Result<Vec<_>>>()?;
     if let Some(payloads) = payloads.into_iter().collect::<Option<Vec<_>>>() {
         parcel.statements.push(urgent.statement().clone());
@@ -135,9 +142,9 @@ pub(crate) fn news(
         if export.parcel == Parcel::default() && failure.is_none() && downloads.wait_briefly() {
             (export, failure) = pack(&machine.stores, &ledger, cursor, Some(downloads), true);
         }
-        let unsent = ledger.offers().filter(|(class, (_, release))| cursor.releases.get(*class) != Some(release));
+        let unsent = ledger.offers().filter(|(_, (_, release))| !cursor.has_handed_all_of(release));
         let unsent = unsent.map(|(_, (_, release))| release).chain(cursor.begun.values().map(|(_, release)| release));
-        downloads.keep_only(unsent.flat_map(|release| release.payloads()));
+        downloads.keep_only(unsent.flat_map(|release| release.all_payloads()));
     }
     // A machine that only relays has no publication to clear its cache.
     let new = cursor.releases.iter().filter(|(class, release)| handed.get(*class) != Some(release));
@@ -161,12 +168,39 @@ pub(crate) fn cached_news(machine: &Machine, cursor: &mut Cursor) -> Option<Parc
     Some(export.parcel).filter(|parcel| *parcel != Parcel::default())
 }
 
+/// What came of looking for some payloads.
+#[derive(Default)]
+struct Search {
+    found: Vec<(PayloadId, ParcelPayload)>,
+    /// For each that is missing, the failure to read it, if there was one.
+    lacks: Vec<Option<IssuerError>>,
+    is_coming: bool,
+}
+
+impl Search {
+    fn of<'a>(
+        specs: impl Iterator<Item = &'a PayloadSpec>,
+        mut read: impl FnMut(&PayloadSpec) -> Poll<Result<Option<ParcelPayload>>>,
+    ) -> Self {
+        let mut search = Self::default();
+        for spec in specs {
+            match read(spec) {
+                Poll::Pending => search.is_coming = true,
+                Poll::Ready(Ok(Some(payload))) => search.found.push((spec.id, payload)),
+                Poll::Ready(lacking) => search.lacks.push(lacking.err()),
+            }
+        }
+        search
+    }
+}
+
 /// Also returns the first failure to read a payload, which holds up no other class.
 ///
 /// A release that lacks a payload is left for the next call: devices that heard of a decision which nobody can deliver
 /// would refuse the one before it. A repeat may go alone, if `sends_bare_repeats`, since devices have its payloads.
 ///
-/// A release that is being downloaded goes before its routine successor, which may be far larger.
+/// A release that is being downloaded goes before its routine successor, which may be far larger. For the same reason
+/// a general release never waits for the payloads of its staged one. It is handed over again when those are all here.
 fn pack(
     stores: &Stores,
     ledger: &Ledger,
@@ -180,8 +214,7 @@ fn pack(
     cursor
         .withheld
         .retain(|class, (withheld, _)| ledger.offered(class).is_some_and(|(_, offered)| offered == withheld));
-    let mut unsent: Vec<_> =
-        ledger.offers().filter(|(class, (_, it))| cursor.releases.get(*class) != Some(it)).collect();
+    let mut unsent: Vec<_> = ledger.offers().filter(|(_, (_, it))| !cursor.has_handed_all_of(it)).collect();
     // A retirement frees the slot that a new class may need.
     unsent.sort_by_key(|(_, (entry, release))| (!release.retires, !entry.mark.is_urgent()));
     let begun = std::mem::take(&mut cursor.begun);
@@ -194,19 +227,12 @@ fn pack(
         if cursor.begun.contains_key(class) {
             continue;
         }
-        let (mut payloads, mut lacks, mut is_coming) = (Vec::new(), Vec::new(), false);
+        let mut read = |spec: &PayloadSpec| match &mut downloads {
+            Some(downloads) => downloads.poll(stores, class, entry, spec),
+            None => Poll::Ready(downloads::read(stores, class, entry, spec)),
+        };
         // Even those that the relay was handed before: it evicts them if it hears a thief's release.
-        for spec in release.payloads() {
-            let found = match &mut downloads {
-                Some(downloads) => downloads.poll(stores, class, entry, spec),
-                None => Poll::Ready(downloads::read(stores, class, entry, spec)),
-            };
-            match found {
-                Poll::Pending => is_coming = true,
-                Poll::Ready(Ok(Some(payload))) => payloads.push((spec.id, payload)),
-                Poll::Ready(lacking) => lacks.push(lacking.err()),
-            }
-        }
+        let Search { found, lacks, is_coming } = Search::of(release.payloads(), &mut read);
         let (is_lacking, may_come) = (!lacks.is_empty(), lacks.iter().any(Option::is_some));
         failure = failure.or(lacks.into_iter().flatten().next());
         if is_coming {
@@ -215,13 +241,22 @@ fn pack(
         if is_coming || (is_superseded && is_lacking) {
             continue;
         }
-        export.lacking.extend(is_lacking.then(|| class.clone()));
+        let staged = release.all_payloads().skip(release.payloads().count()).filter(|_| !is_superseded);
+        let staged = Search::of(staged, read);
+        let is_unstaged = staged.is_coming || !staged.lacks.is_empty();
+        export.lacking.extend((is_lacking || !staged.lacks.is_empty()).then(|| class.clone()));
+        failure = failure.or(staged.lacks.into_iter().flatten().next());
+        if is_unstaged && cursor.releases.get(class) == Some(release) {
+            continue;
+        }
         let is_heard = cursor.withheld.remove(class).is_some_and(|(_, is_heard)| is_heard);
         if !is_lacking || (!may_come && (is_heard || (sends_bare_repeats && release.repeats.is_some()))) {
-            let fresh = payloads.into_iter().filter(|(id, _)| handed.insert(*id));
+            let fresh = found.into_iter().chain(staged.found).filter(|(id, _)| handed.insert(*id));
             export.parcel.payloads.extend(fresh.map(|(_, payload)| payload));
             export.parcel.statements.push(release.statement().clone());
             cursor.releases.insert(class.clone(), release.clone());
+            cursor.unstaged.remove(class);
+            cursor.unstaged.extend(is_unstaged.then(|| class.clone()));
         } else {
             cursor.withheld.insert(class.clone(), (release.clone(), is_heard));
         }

@@ -89,6 +89,14 @@ impl Material {
         Self { layout, checkpoint, steps }
     }
 
+    /// The last `len` bytes of the last segment's steps, if it has so many.
+    pub fn ending(&self, len: u64) -> Option<Vec<u8>> {
+        let steps = self.layout.segments.last()?.iter().flat_map(|step| &self.steps[&step.start]);
+        let mut ending = Vec::from_iter(steps.rev().take(len as usize).copied());
+        ending.reverse();
+        (ending.len() as u64 == len).then_some(ending)
+    }
+
     /// The memory that a new device needs to arrive at the bundle, which is `bundle_bytes` long.
     pub fn memory_bytes(&self, bundle_bytes: u64) -> u64 {
         let steps = self.between(self.layout.checkpoint_position, self.layout.position);

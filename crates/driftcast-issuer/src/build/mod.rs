@@ -2,6 +2,8 @@
 
 pub mod layout;
 mod material;
+#[expect(dead_code, reason = "no command stages a release yet")]
+mod rollout;
 pub(crate) mod stage;
 
 use driftcast_format::memory::{self, SMALLEST_LIMIT_BYTES};
@@ -15,6 +17,8 @@ use driftcast_patch::{Base, Needs};
 use serde::{Deserialize, Serialize};
 
 use self::material::Material;
+#[expect(unused_imports, reason = "no command stages a release yet")]
+pub(crate) use self::rollout::build_rollout;
 use crate::Stage;
 
 /// A device needs an earlier version's files to start from it, and one with little room may not have kept them. So a
@@ -23,7 +27,7 @@ const CHEAP_BYTES: u64 = 700;
 /// Most devices have had this many former checkpoints, and kept them. An older one is used only to undo a large change.
 const NEAR_CHECKPOINTS: usize = 2;
 /// A step up to this size goes inside the release's statement.
-const TAIL_MAX_BYTES: usize = 128;
+const TAIL_MAX_BYTES: u64 = 128;
 /// A typical device lacks the steps of this long before a release, or else one step of the usual size.
 const RECENT_MS: i64 = 1_800_000;
 const USUAL_STEPS: usize = 4;
@@ -72,57 +76,41 @@ pub struct Memory {
 }
 
 /// A recent release, and the step from it to the new bundle. The step is empty if they are the same.
-struct Start<'a> {
-    release: &'a Release,
+struct Start {
+    delivery: Delivery,
     material: Material,
     old: Bytes,
     step: Bytes,
+    /// Set if the release is a staged one: what a device with the general bundle may lack of it.
+    staged_bytes: Option<u64>,
+}
+
+impl Start {
+    fn new(delivery: Delivery, material: Material, old: Bytes, bundle: &Bytes) -> Self {
+        let step = if old == bundle { Bytes::new() } else { log::encode_step(&patch::diff(&old, bundle)).into() };
+        Self { delivery, material, old, step, staged_bytes: None }
+    }
+
+    /// What a device with the general bundle fetches.
+    fn patch_bytes(&self) -> u64 {
+        self.staged_bytes.unwrap_or(0) + self.step.len() as u64
+    }
+
+    /// The end of the log that goes inside the statement: all that a device lacks, or else the last step.
+    fn tail(&self, material: &Material) -> Vec<u8> {
+        let tails = [self.patch_bytes(), self.step.len() as u64].into_iter();
+        tails.filter(|len| *len <= TAIL_MAX_BYTES).find_map(|len| material.ending(len)).unwrap_or_default()
+    }
 }
 
 /// The payloads that lead to `bundle`, or `None` if the shelf's store is out or a device would not arrive at it.
 pub(crate) fn build(site: &Site<'_>, bundle: &Bytes, progress: &dyn Fn(Stage)) -> Option<Built> {
-    let mut start = None;
-    if !site.recent.is_empty() {
-        progress(Stage::Comparing);
-        start = site.choose_start(bundle);
-        if start.is_none() {
-            site.shelf.has_answered().then(|| progress(Stage::Restarting))?;
-        }
-    }
-    let material = match &start {
-        Some(start) if start.step.is_empty() => start.material.clone(),
-        Some(start) => start.material.advance(start.step.clone(), bundle, progress),
-        None => Material::whole(bundle, site.restart_position, progress),
-    };
-    let material = material.within_small_memory(bundle, progress);
-    let earlier = start.as_ref().map(|start| &start.release.delivery);
-    let start = start.as_ref().filter(|start| start.step.is_empty() || !material.layout.segments.is_empty());
-    // The earlier steps were replayed before they were signed, and cost milliseconds each.
-    let arrives = || {
-        let patches = |start: &Start<'_>| {
-            // The differ has applied such a patch already, which takes as long as compressing the bundle twice.
-            log::patches(&start.step).flatten().any(patch::is_wrapped)
-                || log::replay(start.old.clone(), &start.step, bundle.len() as u64)
-                    .is_ok_and(|patched| patched == bundle)
-        };
-        start.is_none_or(patches)
-            && (start.is_some_and(|start| material.extends(&start.material))
-                || material.rebuild().as_ref() == Some(bundle))
-    };
-    progress(Stage::Coding);
-    let ((mut delivery, added), arrives) = rayon::join(|| material.code(earlier, site.mtu), arrives);
-    if let Some(Start { step, .. }) = start {
-        delivery.tail = if step.len() <= TAIL_MAX_BYTES { step.to_vec() } else { Vec::new() };
-        delivery.recent_bytes = Some(if step.is_empty() { 0 } else { site.recent_bytes(&material) });
-    }
-    let limit = |job_bytes| memory::limit_for(job_bytes).max(SMALLEST_LIMIT_BYTES).next_multiple_of(1_000_000);
-    let patching = |start: &Start<'_>| {
-        let patches: Vec<_> = log::patches(&start.step).flatten().collect();
-        limit(Needs::of(Base::Version(start.old.len() as u64), &patches, bundle.len() as u64).least_bytes())
-    };
-    let memory =
-        Memory { whole_bytes: limit(material.memory_bytes(bundle.len() as u64)), patch_bytes: start.map(patching) };
-    arrives.then(|| Built { delivery, added, patch_bytes: start.map(|start| start.step.len() as u64), memory })
+    Some(site.build_on(site.choose_start(bundle), bundle, progress)?.0)
+}
+
+/// Each of `releases`, after its staged release if it has one.
+pub(crate) fn with_staged(releases: &[Release]) -> impl Iterator<Item = &Release> + Clone {
+    releases.iter().flat_map(|release| release.staged().into_iter().chain([release]))
 }
 
 /// A release's bundle: the saved one, or else what its payloads give.
@@ -132,15 +120,60 @@ pub(crate) fn bundle_of(release: &ReleaseBody, shelf: &dyn Shelf) -> Option<Byte
     shelf.bundle(&release.sha256).filter(is_intact).or_else(rebuilt)
 }
 
+/// What a device that has the bundle of `held` lacks of `release`.
+fn lacked_bytes(held: &Delivery, release: &Delivery) -> u64 {
+    match release.offset_of(held.tip()) {
+        Some(offset) => release.log_len() - offset,
+        None => release.whole().map(|spec| spec.len).sum::<u64>().max(CHEAP_BYTES + 1),
+    }
+}
+
 impl<'a> Site<'a> {
-    /// The previous release, unless starting from an earlier one costs the fleet much less.
-    fn choose_start(&self, bundle: &Bytes) -> Option<Start<'a>> {
-        let (previous, hash) = (self.recent.first()?, sha256(bundle));
-        // What a device at an earlier release lacks of the previous one.
-        let missed = |earlier: &Release| match previous.offset_of(earlier.tip()) {
-            Some(offset) => previous.log_len() - offset,
-            None => previous.whole().map(|spec| spec.len).sum::<u64>().max(CHEAP_BYTES + 1),
+    /// As [`build`], with what the payloads were made from. The log restarts if there is no `start`.
+    fn build_on(&self, start: Option<Start>, bundle: &Bytes, progress: &dyn Fn(Stage)) -> Option<(Built, Material)> {
+        if start.is_none() && !self.recent.is_empty() {
+            self.shelf.has_answered().then(|| progress(Stage::Restarting))?;
+        }
+        let material = match &start {
+            Some(start) if start.step.is_empty() => start.material.clone(),
+            Some(start) => start.material.advance(start.step.clone(), bundle, progress),
+            None => Material::whole(bundle, self.restart_position, progress),
         };
+        let material = material.within_small_memory(bundle, progress);
+        let earlier = start.as_ref().map(|start| &start.delivery);
+        let start = start.as_ref().filter(|start| start.step.is_empty() || !material.layout.segments.is_empty());
+        // The earlier steps were replayed before they were signed, and cost milliseconds each.
+        let arrives = || {
+            let patches = |start: &Start| {
+                // The differ has applied such a patch already, which takes as long as compressing the bundle twice.
+                log::patches(&start.step).flatten().any(patch::is_wrapped)
+                    || log::replay(start.old.clone(), &start.step, bundle.len() as u64)
+                        .is_ok_and(|patched| patched == bundle)
+            };
+            start.is_none_or(patches)
+                && (start.is_some_and(|start| material.extends(&start.material))
+                    || material.rebuild().as_ref() == Some(bundle))
+        };
+        progress(Stage::Coding);
+        let ((mut delivery, added), arrives) = rayon::join(|| material.code(earlier, self.mtu), arrives);
+        if let Some(start) = start {
+            delivery.tail = start.tail(&material);
+            delivery.recent_bytes = Some(if start.patch_bytes() == 0 { 0 } else { self.recent_bytes(&material) });
+        }
+        let limit = |job_bytes| memory::limit_for(job_bytes).max(SMALLEST_LIMIT_BYTES).next_multiple_of(1_000_000);
+        let patching = |start: &Start| {
+            let patches: Vec<_> = log::patches(&start.step).flatten().collect();
+            limit(Needs::of(Base::Version(start.old.len() as u64), &patches, bundle.len() as u64).least_bytes())
+        };
+        let memory =
+            Memory { whole_bytes: limit(material.memory_bytes(bundle.len() as u64)), patch_bytes: start.map(patching) };
+        arrives.then(|| (Built { delivery, added, patch_bytes: start.map(Start::patch_bytes), memory }, material))
+    }
+
+    /// The previous release, unless starting from an earlier one costs the fleet much less.
+    fn choose_general_start(&self, bundle: &Bytes) -> Option<Start> {
+        let (previous, hash) = (self.recent.first()?, sha256(bundle));
+        let missed = |earlier: &Delivery| lacked_bytes(earlier, previous);
         let is_same = |release: &&Release| release.sha256 == hash && previous.sha256 != hash;
         let go_back = |same: Option<&'a Release>| self.start(same.filter(|same| missed(same) > CHEAP_BYTES)?, bundle);
         let earlier = &self.within(NEAR_CHECKPOINTS)[1..];
@@ -161,8 +194,8 @@ impl<'a> Site<'a> {
         let is_dear = |other: &&Release| step_bytes > 0 && step_bytes + missed(other) > CHEAP_BYTES;
         let other = same.or(nearest).or(before).filter(is_dear).and_then(|other| self.start(other, bundle));
         // If half of the fleet has missed the versions in between, the forward step must cost twice as much.
-        let saves = |other: &Start<'_>| 2 * other.step.len() as u64 <= step_bytes + missed(other.release) / 2;
-        let is_patch = |other: &Start<'_>| 2 * other.step.len() as u64 <= other.release.checkpoint.payload.len;
+        let saves = |other: &Start| 2 * other.step.len() as u64 <= step_bytes + missed(&other.delivery) / 2;
+        let is_patch = |other: &Start| 2 * other.step.len() as u64 <= other.delivery.checkpoint.payload.len;
         Some(other.filter(saves).filter(is_patch).unwrap_or(forward))
     }
 
@@ -172,15 +205,14 @@ impl<'a> Site<'a> {
         &self.recent[..runs.take(1 + former_checkpoints).map(<[Release]>::len).sum()]
     }
 
-    fn start(&self, release: &'a Release, bundle: &Bytes) -> Option<Start<'a>> {
+    fn start(&self, release: &Release, bundle: &Bytes) -> Option<Start> {
         // No release says how long its checkpoint's version is, but those that share it were made from that version.
-        let sharing = self.recent.iter().filter(|other| other.checkpoint == release.checkpoint);
+        let sharing = with_staged(self.recent).filter(|other| other.checkpoint == release.checkpoint);
         let mut material = Material::of(release, sharing.map(|other| other.len).max()?, self.shelf)?;
-        let used = self.recent.iter().map(|other| other.position());
+        let used = with_staged(self.recent).map(|other| other.position());
         material.layout.position = used.chain(self.leaves_gap.then_some(self.restart_position)).max()?;
         let old = if release.sha256 == sha256(bundle) { bundle.clone() } else { bundle_of(release, self.shelf)? };
-        let step = if old == bundle { Bytes::new() } else { log::encode_step(&patch::diff(&old, bundle)).into() };
-        Some(Start { release, material, old, step })
+        Some(Start::new(release.delivery.clone(), material, old, bundle))
     }
 
     fn recent_bytes(&self, material: &Material) -> u64 {

@@ -443,7 +443,7 @@ fn sign_draft(
     progress(Stage::Signing);
     let release = signing::sign(machine, &body, &basis.trust, key)?;
     let shelf = shelf.with_all_of(&basis.trust, &basis.rivals)?;
-    let (files, record) = (shelf.add(&body, &bundle, &built.added)?, record(machine, &body, &built, key.public()));
+    let (files, record) = (shelf.add(&body, &[bundle], &built.added)?, record(machine, &body, &built, key.public()));
     let publication = Publication { release, record, follows: basis.follows.clone(), trouble: None };
     Ok(Draft { publication, basis, files })
 }

@@ -104,7 +104,7 @@ pub(crate) fn submit(
         let own = ledger.own(class).map(|(entry, _)| entry);
         let rivals: Vec<_> = state.stocked(class).filter(|entry| Some(*entry) != own).cloned().collect();
         let shelf = Shelf::open(&machine.stores, &ledger.trust, class, own)?.with_all_of(&ledger.trust, &rivals)?;
-        let files = shelf.add(release, proposal.bundle(), &unsaved(proposal, &shelf))?;
+        let files = shelf.add(release, std::slice::from_ref(proposal.bundle()), &unsaved(proposal, &shelf))?;
         attester.add_release(state, &ledger.trust, proposal.kind(), publication.record.clone(), release);
         attester.sign(state, &ledger.trust, &signing::attesting_key(machine, ledger.trust.root())?, 1)?;
         state.classes.entry(class.clone()).or_default().add(Entry::new(release, files), Source::Log);

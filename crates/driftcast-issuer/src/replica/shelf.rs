@@ -78,7 +78,17 @@ fn list_name(sha256: &[u8; 32]) -> String {
 }
 
 pub(crate) fn names_of(release: &ReleaseBody) -> impl Iterator<Item = String> {
-    release.payloads().flat_map(payload_names).chain([bundle_name(&release.sha256)])
+    release.all_payloads().flat_map(payload_names).chain(bundles_of(release).map(bundle_name))
+}
+
+/// The hashes of the general bundle, and of the staged one if there is one.
+fn bundles_of(release: &ReleaseBody) -> impl Iterator<Item = &[u8; 32]> {
+    [&release.sha256].into_iter().chain(release.rollout.iter().map(|rollout| &rollout.sha256))
+}
+
+/// The length of the bundle that a release adds to the shelf. A rollout's general bundle is an earlier release's.
+fn added_bytes(release: &ReleaseBody) -> u64 {
+    release.rollout.as_ref().map_or(release.len, |rollout| rollout.len)
 }
 
 /// One class's files.
@@ -184,17 +194,20 @@ impl<'a> Shelf<'a> {
         }
     }
 
-    /// Saves what a new release adds, and returns the files of its entry.
-    pub fn add(&self, body: &ReleaseBody, bundle: &Bytes, payloads: &[(PayloadSpec, [Bytes; 2])]) -> Result<Files> {
-        let mut total_bytes = body.len;
+    /// Saves what a new release adds, and returns the files of its entry. A rollout has two `bundles`, the general one first.
+    pub fn add(&self, body: &ReleaseBody, bundles: &[Bytes], payloads: &[(PayloadSpec, [Bytes; 2])]) -> Result<Files> {
+        let mut total_bytes = added_bytes(body);
         let fits = |(index, release): &(usize, &Release)| {
-            total_bytes += release.len;
+            total_bytes += added_bytes(release);
             *index == 0 || total_bytes <= KEPT_BYTES
         };
-        let kept = self.releases.iter().take(KEPT_VERSIONS - 1).enumerate().take_while(fits);
+        // A rollout takes one place however often it is widened, or it would push out the versions to roll back to.
+        let is_widened = |previous: &Release| body.rollout.is_some() && bundles_of(previous).eq(bundles_of(body));
+        let releases = &self.releases[usize::from(self.releases.first().is_some_and(is_widened))..];
+        let kept = releases.iter().take(KEPT_VERSIONS - 1).enumerate().take_while(fits);
         let mut kept: Vec<_> = kept.map(|(_, release)| release).collect();
         // However many releases follow a revocation, it stays the shortest way to its decision.
-        kept.extend(self.releases[kept.len()..].iter().find(|release| release.decision() == body.urgent));
+        kept.extend(releases[kept.len()..].iter().find(|release| release.decision() == body.urgent));
         let held = |name: String| self.files.get(&name).map(|number| (name, *number));
         let earlier = Earlier {
             releases: kept.iter().map(|release| Signed(release.statement().clone())).collect(),
@@ -202,7 +215,8 @@ impl<'a> Shelf<'a> {
         };
         let payloads = payloads.iter().flat_map(|(spec, bytes)| payload_names(spec).into_iter().zip(bytes.clone()));
         let list = files::encode(&earlier);
-        let others = [(bundle_name(&body.sha256), bundle.clone()), (list_name(&sha256(&list)), list)];
+        let bundles = bundles_of(body).map(bundle_name).zip(bundles.iter().cloned());
+        let others = bundles.chain([(list_name(&sha256(&list)), list)]);
         let added = self.save(payloads.chain(others).collect(), body.version.0)?;
         // A list that could not be read is handed on, until later versions have taken the place of all that it lists.
         let unread = self.unread.clone().into_iter().filter(|_| kept.len() < KEPT_VERSIONS - 1);
@@ -264,7 +278,7 @@ impl<'a> Shelf<'a> {
 
     /// Whether `bytes` are the file `name`. A Merkle cap passes unchecked, since a receiver can do without it.
     fn is_intact(&self, name: &str, bytes: &Bytes) -> bool {
-        let mut specs = self.releases.iter().flat_map(|release| release.payloads());
+        let mut specs = self.releases.iter().flat_map(|release| release.all_payloads());
         match specs.find(|spec| payload_names(spec)[0] == name) {
             Some(spec) => spec.matches(&sha256(bytes)),
             None if name.ends_with(BUNDLE) => name == bundle_name(&sha256(bytes)),
