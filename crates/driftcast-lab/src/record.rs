@@ -35,6 +35,33 @@ pub enum EventKind {
         version: u64,
         sha256: Digest,
     },
+    /// A staged or scheduled bundle got a new version, for a wider audience. It is timed as a publication is.
+    Promoted {
+        bundle: usize,
+        /// Counts the bundle's promotions from 1. Without it, the issuer acted by itself because the date had come.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        promotion: Option<usize>,
+        class: String,
+        version: u64,
+        sha256: Digest,
+    },
+    /// The general release of a statement that has a rollout. Another event has the staged one, whose version is next.
+    General {
+        class: String,
+        version: u64,
+        sha256: Digest,
+    },
+    /// The issuer would not stage, schedule or promote a bundle, and the operator gave that step up.
+    Refused {
+        bundle: usize,
+        /// 0 is the publication.
+        promotion: usize,
+        message: String,
+    },
+    /// The device's draw. Only a scenario that has a rollout records it.
+    Drew {
+        draw: u64,
+    },
     /// A rotation gave the class's newest bundle a new version.
     Resigned {
         class: String,

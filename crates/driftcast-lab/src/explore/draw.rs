@@ -114,7 +114,7 @@ impl Draw {
         let file = format!("bundle-{}.bin", self.plot.spec.bundles.len());
         self.plot.files.insert(file.clone(), Bytes::from(bytes));
         let urgent = at_s.is_some() && self.rng.one_in(3);
-        self.plot.spec.bundles.push(BundleSpec { class: class.into(), file, at_s, urgent });
+        self.plot.spec.bundles.push(BundleSpec { class: class.into(), file, at_s, urgent, ..BundleSpec::default() });
     }
 
     fn devices(&mut self) {

@@ -38,7 +38,13 @@ pub(super) fn draw(seed: u64) -> Plot {
     let mut publish = |class: usize, bytes: &[u8], at_s, urgent| {
         let file = format!("bundle-{}.bin", plot.spec.bundles.len());
         plot.files.insert(file.clone(), Bytes::copy_from_slice(bytes));
-        plot.spec.bundles.push(BundleSpec { class: format!("zone{class}"), file, at_s, urgent });
+        plot.spec.bundles.push(BundleSpec {
+            class: format!("zone{class}"),
+            file,
+            at_s,
+            urgent,
+            ..BundleSpec::default()
+        });
     };
     let noise = |rng: &mut Dice, len: usize| -> Vec<u8> { (0..len).map(|_| rng.u8(..)).collect() };
     let (classes, revoked) = (rng.pick([2, 8, 30, 64]), rng.usize(1..=4));

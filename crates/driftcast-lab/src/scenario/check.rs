@@ -10,7 +10,7 @@ use super::STAMPED_STOCK;
 use super::link::{Access, Link};
 use super::{
     Action, Behaviour, Bundle, BundleSpec, DEFAULT_STAMP_BITS, DEFAULT_SYNC_US, DeviceId, Fault, FaultSpec, Files,
-    Group, GroupSpec, HostileSpec, Kind, LinkSpec, MAX_DEVICES, Roster, Scenario, Spec, micros, share,
+    Group, GroupSpec, HostileSpec, Kind, LinkSpec, MAX_DEVICES, Rollout, Roster, Scenario, Spec, micros, share,
 };
 
 const MTU_RANGE: std::ops::RangeInclusive<usize> = 200..=65_000;
@@ -110,10 +110,17 @@ pub(super) fn check(spec: Spec, files: Files, place: &mut Place) -> Result<Scena
 fn add_bundle(scenario: &mut Scenario, spec: &BundleSpec) -> Result<()> {
     spec.class.parse::<ClassName>()?;
     let at_us = spec.at_s.map(micros).transpose()?;
-    if let Some(previous) = scenario.bundles.iter().rfind(|bundle| bundle.class == spec.class) {
+    let (previous, rollout) = (scenario.bundles.iter().rfind(|bundle| bundle.class == spec.class), Rollout::of(spec)?);
+    if let Some(previous) = previous {
         ensure!(previous.at_us <= at_us, "the bundles of {:?} must be listed oldest first", spec.class);
+        let is_over = previous.stages().iter().all(|stage| Some(stage.at_us) <= at_us);
+        ensure!(is_over, "this bundle ends the rollout of the one before it, which is promoted later");
     }
-    scenario.bundles.push(Bundle { class: spec.class.clone(), at_us, urgent: spec.urgent });
+    ensure!(previous.is_some() || rollout.is_none(), "the first bundle of a class cannot be staged or scheduled");
+    let earlier = &scenario.spec.bundles[..scenario.bundles.len()];
+    let is_repeat = earlier.iter().any(|other| other.class == spec.class && other.file == spec.file);
+    ensure!(is_repeat || !spec.rollback, "a rollback needs the file of an earlier bundle of {:?}", spec.class);
+    scenario.bundles.push(Bundle { class: spec.class.clone(), at_us, urgent: spec.urgent, rollout });
     Ok(())
 }
 
@@ -128,6 +135,7 @@ fn add_group(scenario: &mut Scenario, spec: &GroupSpec) -> Result<()> {
     scenario.groups.push(Group {
         slowdown,
         sync_us,
+        member_of: spec.groups.iter().map(|name| name.parse()).collect::<Result<_, _>>()?,
         is_on_battery: spec.battery.unwrap_or(spec.kind == Kind::Sensor),
         kind: spec.kind,
         cap_bytes: spec.buffer_mb.map(|mb| (mb * 1e6) as u64),

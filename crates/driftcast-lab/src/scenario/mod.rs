@@ -6,6 +6,7 @@
 mod check;
 mod contacts;
 pub mod link;
+mod rollout;
 mod roster;
 mod spec;
 #[cfg(test)]
@@ -19,13 +20,16 @@ use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use driftcast_core::statement::{Draw, GroupName};
 
 use self::check::{Place, check};
 pub use self::contacts::{CONTACTS_HEADER, ChannelId, Contact, Contacts, Row};
 use self::link::Link;
+pub use self::rollout::{Rollout, Stage};
 pub use self::roster::{DeviceId, Roster};
 pub use self::spec::{
-    Action, Behaviour, BundleSpec, FaultSpec, FleetSpec, GroupSpec, HostileSpec, Kind, LinkSpec, RotationSpec, Spec,
+    Action, Behaviour, BundleSpec, FaultSpec, FleetSpec, GroupSpec, HostileSpec, Kind, LinkSpec, PromotionSpec,
+    RotationSpec, Spec,
 };
 
 pub const SECOND_US: u64 = 1_000_000;
@@ -63,6 +67,8 @@ pub struct Group {
     pub is_on_battery: bool,
     pub slowdown: f64,
     pub sync_us: u64,
+    /// The groups that a stage may name these devices by.
+    pub member_of: BTreeSet<GroupName>,
 }
 
 #[derive(Clone, Debug)]
@@ -71,6 +77,14 @@ pub struct Bundle {
     /// `None` is preinstalled.
     pub at_us: Option<u64>,
     pub urgent: bool,
+    pub rollout: Option<Rollout>,
+}
+
+impl Bundle {
+    /// None, unless it is staged or scheduled.
+    pub fn stages(&self) -> &[Stage] {
+        self.rollout.as_ref().map_or(&[], |rollout| &rollout.stages)
+    }
 }
 
 /// One fault on one device.
@@ -197,6 +211,15 @@ impl Scenario {
     /// Whether the device activates the class. The issuer takes none.
     pub fn takes(&self, device: DeviceId, class: &str) -> bool {
         self.group(device).is_some_and(|group| group.classes.as_ref().is_none_or(|classes| classes.contains(class)))
+    }
+
+    pub fn has_rollouts(&self) -> bool {
+        self.bundles.iter().any(|bundle| bundle.rollout.is_some())
+    }
+
+    /// The number that decides which shares include the device. It is configuration, so no fault changes it.
+    pub fn draw(&self, device: DeviceId) -> Draw {
+        self.seed_for(device, "draw", 0).into()
     }
 
     /// Indexes into `spec.hostile` of the tables that name the device.

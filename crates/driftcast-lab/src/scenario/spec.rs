@@ -81,6 +81,9 @@ pub struct GroupSpec {
     pub slowdown: Option<f64>,
     /// The time for each sync of their disks. The default is [`super::DEFAULT_SYNC_US`].
     pub sync_ms: Option<f64>,
+    /// The groups that a stage may name them by, as with `device run --group`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub groups: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -131,7 +134,7 @@ pub struct LinkSpec {
     pub budget_bytes_per_day: Option<u64>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct BundleSpec {
     pub class: String,
     pub file: String,
@@ -139,6 +142,23 @@ pub struct BundleSpec {
     pub at_s: Option<f64>,
     #[serde(default)]
     pub urgent: bool,
+    /// Whether the operator uses `rollback`. An earlier bundle of the class must then have the same file.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub rollback: bool,
+    /// Who may activate it at first, as for `publish --stage`. The default is everyone.
+    pub stage: Option<String>,
+    /// No device may activate it before this time.
+    pub not_before_s: Option<f64>,
+    /// Oldest first, and none after the class's next bundle, which ends the rollout.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub promotions: Vec<PromotionSpec>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PromotionSpec {
+    pub at_s: f64,
+    /// Who joins the audience, as for `promote --stage`. The default is everyone.
+    pub stage: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

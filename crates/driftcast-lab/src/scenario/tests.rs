@@ -53,6 +53,29 @@ fn a_bad_table_is_named_with_its_line_and_cause() {
 }
 
 #[test]
+fn a_rollout_that_no_operator_could_carry_out_is_refused() {
+    let bundle =
+        |keys: &str| format!("[[bundles]]\nclass = 'revocations'\nfile = 'next.bin'\n{}\n", keys.replace("; ", "\n"));
+    let staged = |promotions: &str| bundle(&format!("at_s = 5; stage = '5%'; promotions = [{promotions}]"));
+    for (tables, expected) in [
+        (bundle("at_s = 5; stage = '5'"), "is not a stage"),
+        (bundle("at_s = 5; stage = '100%'"), "holds nobody back"),
+        (bundle("stage = '5%'"), "a preinstalled bundle cannot"),
+        (bundle("at_s = 5; stage = '5%'; urgent = true"), "an urgent bundle or a rollback cannot"),
+        (bundle("at_s = 5; not_before_s = 5"), "not_before_s must be later"),
+        (bundle("at_s = 5; promotions = [{ at_s = 9 }]"), "only a bundle that has a stage"),
+        (bundle("at_s = 5; rollback = true"), "needs the file of an earlier bundle"),
+        (staged("").replace("revocations", "maps"), "the first bundle of a class cannot"),
+        (staged("{ at_s = 4 }"), "must follow the publication"),
+        (staged("{ at_s = 9, stage = '4%' }"), "the promotion to 4% adds nobody to 5%"),
+        (staged("{ at_s = 9 }") + &bundle("at_s = 8"), "table 3: this bundle ends the rollout"),
+    ] {
+        let error = format!("{:#}", load(&format!("{EXAMPLE}{tables}"), "").1.unwrap_err());
+        assert!(error.contains(expected), "{error}");
+    }
+}
+
+#[test]
 fn a_bad_row_is_named_with_its_line_and_cause() {
     let (_folder, scenario) = load(EXAMPLE, "0,5,v2v,,t0 t1,\n1,soon,v2v,,t0 t1,\n");
     let error = scenario.unwrap().contacts().unwrap().collect::<Result<Vec<_>>>().unwrap_err();

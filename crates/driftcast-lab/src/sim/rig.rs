@@ -139,7 +139,7 @@ impl Rig {
     fn add_bundle(&mut self, class: &str, bytes: Bytes, at_s: Option<f64>, urgent: bool) {
         let file = format!("bundles/{}.bin", self.spec.bundles.len());
         self.files.insert(file.clone(), bytes);
-        self.spec.bundles.push(BundleSpec { class: class.into(), file, at_s, urgent });
+        self.spec.bundles.push(BundleSpec { class: class.into(), file, at_s, urgent, ..BundleSpec::default() });
     }
 }
 

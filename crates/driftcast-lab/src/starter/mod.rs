@@ -103,7 +103,13 @@ impl Draft {
             self.files.insert(file.clone(), id_list(&ids).into());
             let share = (f64::from(release) - 0.5) / f64::from(2 * workload.releases);
             let at_s = (release > 0).then(|| (share * self.spec.duration_s).floor());
-            self.spec.bundles.push(BundleSpec { class: CLASS.to_owned(), file, at_s, urgent: release > 0 });
+            self.spec.bundles.push(BundleSpec {
+                class: CLASS.to_owned(),
+                file,
+                at_s,
+                urgent: release > 0,
+                ..BundleSpec::default()
+            });
             ids.extend(lines.by_ref().take(IDS_PER_RELEASE));
             ids.drain(..IDS_PER_RELEASE);
         }

@@ -50,7 +50,13 @@ fn file(draft: &mut Draft, class: &str, len: f64, mut times_s: Vec<f64>) {
 fn publish(draft: &mut Draft, class: &str, bytes: Vec<u8>, at_s: Option<f64>, urgent: bool) {
     let file = format!("bundles/{class}-{}.bin", draft.spec.bundles.len());
     draft.files.insert(file.clone(), bytes.into());
-    draft.spec.bundles.push(BundleSpec { class: class.into(), file, at_s: at_s.map(round), urgent });
+    draft.spec.bundles.push(BundleSpec {
+        class: class.into(),
+        file,
+        at_s: at_s.map(round),
+        urgent,
+        ..BundleSpec::default()
+    });
 }
 
 /// Up to a dozen classes for a fleet with two-way links, published within `time_s`. Returns the small ones.
