@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use crate::payload::fountain::Edition;
-use crate::statement::{Heartbeat, Release, Statement, Trust};
+use crate::statement::{Draw, GroupName, Heartbeat, Release, Statement, Trust};
 use crate::storage::Storage;
 use crate::{ClassName, Now, Version};
 
@@ -43,12 +43,22 @@ pub struct Config {
     pub storage_cap_bytes: u64,
     /// The memory that the program may use. Work that would need more is reported and left out.
     pub memory_bytes: u64,
+    /// The number that says which shares of the fleet the device is in. It must be the same at every start.
+    pub draw: Draw,
+    /// The groups that the device is in, by which a rollout can name it.
+    pub groups: BTreeSet<GroupName>,
 }
 
 impl Default for Config {
-    /// Takes every class, with no limit on storage or memory.
+    /// Takes every class, with no limit on storage or memory. It is in no rollout's audience until everyone is.
     fn default() -> Self {
-        Self { classes: None, storage_cap_bytes: u64::MAX, memory_bytes: u64::MAX }
+        Self {
+            classes: None,
+            storage_cap_bytes: u64::MAX,
+            memory_bytes: u64::MAX,
+            draw: Draw::LAST,
+            groups: BTreeSet::new(),
+        }
     }
 }
 

@@ -145,13 +145,11 @@ impl Signer {
         (log_start, position): (u64, u64),
         payloads: Vec<(PayloadSpec, Bytes, MerkleCap)>,
     ) -> Published {
-        self.time.0 += 1;
-        let version = Version::new(self.trust.epoch(), self.time.0);
-        let inherited = self.last.get(class).map_or(Version::NONE, |last| last.release.urgent);
+        let (version, urgent) = self.next_versions(class, urgent);
         let body = ReleaseBody {
             class: name(class),
             version,
-            urgent: if urgent { version } else { inherited },
+            urgent,
             issued: self.time,
             len: bundle.len() as u64,
             sha256: sha256(bundle),
@@ -174,6 +172,45 @@ impl Signer {
         self.time.0 += 1;
         let (version, repeats) = (Version::new(self.trust.epoch(), self.time.0), Some(old.release.decision()));
         self.sign_body(ReleaseBody { version, repeats, ..(*old.release).clone() }, &old.bundle, old.payloads.clone())
+    }
+
+    /// A new decision for the bundle and the delivery of `old`, with no rollout. That promotes a staged release, or halts it.
+    pub fn decide(&mut self, old: &Published, urgent: bool) -> Published {
+        let body = self.decision_for(old, urgent);
+        self.sign_body(body, &old.bundle, old.payloads.clone())
+    }
+
+    /// The general and the staged release of a new rollout. The arguments give only their bundles and deliveries, so
+    /// `staged` may be a release that no node is shown. `audience` is written as for `--stage`.
+    pub fn stage(
+        &mut self,
+        [general, staged]: [&Published; 2],
+        audience: &str,
+        not_before_ms: Option<i64>,
+    ) -> [Published; 2] {
+        let terms = RolloutTerms {
+            audience: audience.parse().unwrap(),
+            not_before: not_before_ms.map(Timestamp::from_unix_ms),
+        };
+        let ReleaseBody { len, sha256, delivery, .. } = (*staged.release).clone();
+        let rollout = Some(Box::new(Rollout { terms, len, sha256, delivery }));
+        let body = ReleaseBody { rollout, ..self.decision_for(general, false) };
+        let general = self.sign_body(body, &general.bundle, general.payloads.clone());
+        let staged = staged.staged_in(&general);
+        [general, staged]
+    }
+
+    fn decision_for(&mut self, old: &Published, urgent: bool) -> ReleaseBody {
+        let (version, urgent) = self.next_versions(old.release.class.as_str(), urgent);
+        ReleaseBody { version, urgent, issued: self.time, repeats: None, rollout: None, ..(*old.release).clone() }
+    }
+
+    /// The class's next version, and the urgent version that it is or includes.
+    fn next_versions(&mut self, class: &str, urgent: bool) -> (Version, Version) {
+        self.time.0 += 1;
+        let version = Version::new(self.trust.epoch(), self.time.0);
+        let inherited = self.last.get(class).map_or(Version::NONE, |last| last.release.urgent);
+        (version, if urgent { version } else { inherited })
     }
 
     pub fn retire(&mut self, class: &str) -> Published {
@@ -207,13 +244,14 @@ impl Signer {
             stamped(Unstamped::release(&body, &self.trust, &self.key, self.mtu).unwrap(), self.trust.root().stamp_bits);
         let published =
             Published { release: self.trust.verify_release(&statement).unwrap(), bundle: bundle.to_vec(), payloads };
+        self.time.0 += body.top_version().0 - body.version.0;
         self.last.insert(body.class.into(), published.clone());
         published
     }
 
     pub fn heartbeat(&mut self, at_ms: i64) -> Statement {
         self.time = Timestamp::from_unix_ms(at_ms);
-        let live = self.last.values().filter(|last| !last.release.retires);
+        let live = self.last.values().filter(|last| !last.release.retires || last.release.rollout.is_some());
         let newest = live.map(|last| Listing::of(&last.release)).collect();
         self.beats = self.time.0.max(self.beats + 1);
         let body = HeartbeatBody { counter: Version::new(self.trust.epoch(), self.beats), time: self.time, newest };
@@ -222,6 +260,11 @@ impl Signer {
 }
 
 impl Published {
+    /// This bundle as the staged release of `general`'s statement.
+    pub fn staged_in(&self, general: &Self) -> Self {
+        Self { release: general.release.staged().unwrap().clone(), ..self.clone() }
+    }
+
     pub fn parcel(&self) -> Parcel {
         let payload = |(_, bytes, merkle_cap): &(_, Bytes, MerkleCap)| ParcelPayload {
             bytes: bytes.clone(),
