@@ -105,7 +105,7 @@ impl Start {
 
 /// The payloads that lead to `bundle`, or `None` if the shelf's store is out or a device would not arrive at it.
 pub(crate) fn build(site: &Site<'_>, bundle: &Bytes, progress: &dyn Fn(Stage)) -> Option<Built> {
-    Some(site.build_on(site.choose_start(bundle), bundle, progress)?.0)
+    Some(site.build_on(site.choose_start(bundle, progress), bundle, progress)?.0)
 }
 
 /// Each of `releases`, after its staged release if it has one.

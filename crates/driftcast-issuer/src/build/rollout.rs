@@ -24,14 +24,14 @@ pub(crate) fn build_rollout(
     let previous = site.recent.first().filter(|previous| previous.sha256 == sha256(general));
     let start = match previous {
         Some(previous) => site.start(previous, general),
-        None => site.choose_start(general),
+        None => site.choose_start(general, progress),
     };
     let unchanged = previous.filter(|_| start.is_some());
     let (mut built, material) = site.build_on(start, general, progress)?;
     let start = if let Some(previous) = unchanged {
         // The general bundle may still be on its way, and it may bring a revocation.
         (built.delivery.tail, built.delivery.recent_bytes) = (previous.tail.clone(), previous.recent_bytes);
-        site.choose_start(staged)
+        site.choose_start(staged, progress)
     } else {
         None
     };
@@ -41,8 +41,9 @@ pub(crate) fn build_rollout(
 
 impl Site<'_> {
     /// The best start among the general releases, unless the latest staged one is as good.
-    pub(super) fn choose_start(&self, bundle: &Bytes) -> Option<Start> {
+    pub(super) fn choose_start(&self, bundle: &Bytes, progress: &dyn Fn(Stage)) -> Option<Start> {
         let previous = self.recent.first()?;
+        progress(Stage::Comparing);
         let Some(staged) = self.unpromoted() else { return self.choose_general_start(bundle) };
         let (staged_bytes, is_running) = (lacked_bytes(previous, staged), previous.staged().is_some());
         let start = || Some(Start { staged_bytes: Some(staged_bytes), ..self.start(staged, bundle)? });
