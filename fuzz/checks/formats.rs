@@ -26,7 +26,7 @@ enum Forgery {
         statement: u8,
         edits: Vec<Edit>,
     },
-    /// As a later program would sign it: with more fields, whose ids are counted from 64.
+    /// As a later program would sign it: with more fields, whose ids are above all that are known.
     Extended {
         statement: u8,
         fields: BTreeMap<u8, u8>,
@@ -56,7 +56,7 @@ pub fn statements(data: &[u8]) {
             }
             Forgery::Extended { statement, fields } => {
                 let original = *pick(&genuine, statement);
-                let fields: BTreeMap<u8, u8> = fields.into_iter().map(|(id, value)| (66 + id % 62, value)).collect();
+                let fields: BTreeMap<u8, u8> = fields.into_iter().map(|(id, value)| (67 + id % 61, value)).collect();
                 let tail = fields.iter().flat_map(|(id, value)| [*id, 1, *value]);
                 let Some(extended) = sign_like(original, &original.body().into_iter().chain(tail).collect::<Vec<_>>())
                 else {
@@ -89,7 +89,7 @@ pub fn statements(data: &[u8]) {
 }
 
 /// Signs `body` with the first epoch's key for the kind of `original`.
-fn sign_like(original: &Statement, body: &[u8]) -> Option<Statement> {
+pub fn sign_like(original: &Statement, body: &[u8]) -> Option<Statement> {
     let kind = original.head().kind;
     let key = &SCENE.keys[[Kind::Root, Kind::Release].iter().position(|k| *k == kind).unwrap_or(2)];
     let signer = Signer { fleet: SCENE.trust.fleet(), key, index: 0 };
@@ -97,7 +97,7 @@ fn sign_like(original: &Statement, body: &[u8]) -> Option<Statement> {
 }
 
 /// Whatever a stolen key signs, the node runs on, shows only what was signed, and obeys the operator under a new root.
-fn survives_a_thief(statements: Vec<Statement>) {
+pub fn survives_a_thief(statements: Vec<Statement>) {
     let mut device = SCENE.start_device();
     let links = add_links(&mut device);
     let payloads: Vec<_> = SCENE.parcels.iter().flat_map(|parcel| parcel.payloads.clone()).collect();

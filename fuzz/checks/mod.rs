@@ -13,6 +13,7 @@ mod fountains;
 mod frames;
 pub mod gateway;
 mod mirrors;
+mod rollouts;
 mod scene;
 #[path = "../../crates/driftcast-issuer/tests/support/mod.rs"]
 pub mod support;
@@ -30,6 +31,7 @@ pub use fountains::fountains;
 pub use frames::frames;
 pub use gateway::gateway;
 pub use mirrors::mirrors;
+pub use rollouts::rollouts;
 pub use trails::trails;
 pub use wrappers::wrappers;
 

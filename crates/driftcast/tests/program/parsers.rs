@@ -48,6 +48,11 @@ fn no_edited_statement_verifies_and_no_signed_one_blocks_the_next_root() {
 }
 
 #[test]
+fn stages_read_back_and_no_signed_rollout_panics_a_node_or_blocks_the_next_root() {
+    holds("rollouts", checks::rollouts);
+}
+
+#[test]
 fn no_edit_changes_a_panels_key_or_what_its_approvers_have_signed() {
     holds("approvals", checks::approvals);
 }
