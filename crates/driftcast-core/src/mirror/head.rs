@@ -59,7 +59,10 @@ pub struct Entry {
     urgent_back: Option<u64>,
     mark: Mark,
     /// Bit `i` is set if the mirror has payload `i`, in the order of [`crate::statement::Delivery::payloads`].
-    pub given: u16,
+    given: u16,
+    /// The same for its staged release. These follow the rest of the head, where earlier programs skip them.
+    #[serde(skip)]
+    staged_given: u16,
 }
 
 /// The file of a root or a release.
@@ -76,17 +79,17 @@ pub struct Heartbeats(pub Vec<Statement>);
 impl Head {
     /// Names `releases`, with those of their payloads that `is_given`.
     pub fn new(trust: &Trust, releases: &[Release], is_given: impl Fn(&PayloadSpec) -> bool) -> Self {
+        let bits = |release: &Release| {
+            let given = release.payloads().zip(0..).filter(|(spec, _)| !release.retires && is_given(spec));
+            given.map(|(_, bit)| 1 << bit).sum()
+        };
         let entry = |release: &Release| Entry {
             class: release.class.id(),
             version: release.version,
             urgent_back: (release.urgent != Version::NONE).then(|| release.version.0 - release.urgent.0),
             mark: mark(release.statement()),
-            given: release
-                .payloads()
-                .zip(0..)
-                .filter(|(spec, _)| !release.retires && is_given(spec))
-                .map(|(_, bit)| 1 << bit)
-                .sum(),
+            given: bits(release),
+            staged_given: release.staged().map_or(0, bits),
         };
         let newest = releases.iter().max_by_key(|release| release.version).map(Release::statement);
         Self {
@@ -99,12 +102,19 @@ impl Head {
 
     /// Reads a head's file.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, FormatError> {
-        read(HEAD_MAGIC, bytes)
+        let (mut head, mut rest): (Self, _) = read(HEAD_MAGIC, bytes)?;
+        for (place, bits) in encoding::take::<Vec<(usize, u16)>>(&mut rest).unwrap_or_default() {
+            head.releases.get_mut(place).into_iter().for_each(|entry| entry.staged_given = bits);
+        }
+        Ok(head)
     }
 
     /// The head's file.
     pub fn to_bytes(&self) -> Vec<u8> {
-        [HEAD_MAGIC, &encoding::encode(&(FORMAT, self))].concat()
+        let staged = self.releases.iter().map(|entry| entry.staged_given).enumerate();
+        let staged = Vec::from_iter(staged.filter(|(_, bits)| *bits != 0));
+        let staged = if staged.is_empty() { Vec::new() } else { encoding::encode(&staged) };
+        [HEAD_MAGIC, &encoding::encode(&(FORMAT, self)), &staged].concat()
     }
 
     /// What a long poll calls the head whose file has these bytes.
@@ -145,10 +155,17 @@ impl Entry {
         StatementFile { mark: self.mark, version: self.version }
     }
 
-    /// The payloads of `release`, which must be the entry's, that the mirror is said to have.
+    /// How many payloads the mirror is said to have.
+    pub fn given_count(&self) -> u32 {
+        self.given.count_ones() + self.staged_given.count_ones()
+    }
+
+    /// The payloads that the mirror is said to have of `release`, which must be the entry's, and of its staged release.
     pub fn given<'a>(&self, release: &'a Release) -> impl Iterator<Item = &'a PayloadSpec> + use<'a> {
-        let given = self.given;
-        release.payloads().zip(0..).filter(move |(_, bit)| given >> bit & 1 == 1).map(|(spec, _)| spec)
+        let both = [(release, self.given)].into_iter().chain(release.staged().map(|it| (it, self.staged_given)));
+        both.flat_map(|(release, given)| {
+            release.payloads().zip(0..).filter(move |(_, bit)| given >> bit & 1 == 1).map(|(spec, _)| spec)
+        })
     }
 }
 
@@ -175,7 +192,7 @@ impl Heartbeats {
 
     /// Reads the heartbeats' file.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, FormatError> {
-        let statements: Vec<_> = read(HEARTBEATS_MAGIC, bytes)?;
+        let (statements, _): (Vec<_>, _) = read(HEARTBEATS_MAGIC, bytes)?;
         (statements.len() <= Self::MOST).then_some(Self(statements)).ok_or(FormatError::Damaged)
     }
 
@@ -185,12 +202,15 @@ impl Heartbeats {
     }
 }
 
-/// Whatever follows the fields that this format knows is skipped, so that a later one can add some.
-fn read<T: DeserializeOwned>(magic: &[u8], bytes: &[u8]) -> Result<T, FormatError> {
+/// Also returns whatever follows the first fields of this format. That is never an error, so that a later one can add some.
+fn read<'a, T: DeserializeOwned>(magic: &[u8], bytes: &'a [u8]) -> Result<(T, &'a [u8]), FormatError> {
     match bytes.strip_prefix(magic) {
         None if !magic.starts_with(bytes) => Err(FormatError::Foreign),
         _ if bytes.len() > MAX_FILE_BYTES => Err(FormatError::TooLong),
-        Some([FORMAT, rest @ ..]) => encoding::take(&mut &*rest).ok_or(FormatError::Damaged),
+        Some([FORMAT, rest @ ..]) => {
+            let mut rest = rest;
+            Ok((encoding::take(&mut rest).ok_or(FormatError::Damaged)?, rest))
+        }
         Some([format, ..]) => Err(FormatError::UnknownFormat(*format)),
         _ => Err(FormatError::Damaged),
     }

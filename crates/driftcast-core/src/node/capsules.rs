@@ -20,16 +20,32 @@ fn gapless_bytes(release: &Release) -> usize {
 /// Whether a capsule's header shows that it goes on from a log that is held, with more than a statement. It costs no hash.
 pub fn adds_steps(catalog: &Catalog, holdings: &Holdings, shape: Shape) -> bool {
     catalog.classes.iter().filter(|(id, _)| shape.may_be_of(**id)).any(|(_, class)| {
-        let held = class.known_releases().filter(|it| it.segments.is_empty() || ending(holdings, it).is_some());
+        if let Some(newest) = class.newest.as_ref().filter(|newest| newest.rollout.is_some()) {
+            return may_end_rollout(newest, shape);
+        }
+        let general = class.known_releases().filter(|it| !it.is_staged());
+        let held = general.filter(|it| it.segments.is_empty() || ending(holdings, it).is_some());
         held.max_by_key(|release| release.tip()).is_some_and(|release| goes_on_from(class, release, shape))
     })
 }
 
+/// What ends a rollout starts after the gap for the staged steps, or has them. Its statement is shorter than the rollout's,
+/// so its length shows nothing, except that it is not the rollout's own capsule.
+fn may_end_rollout(general: &Release, shape: Shape) -> bool {
+    let own_len = |is_abridged| own_len(general, shape.bytes_before(general.tip())?, is_abridged);
+    general.staged().is_some_and(|staged| shape.bytes_before(staged.position()).is_some())
+        && ![true, false].map(own_len).contains(&Some(shape.capsule_bytes()))
+}
+
+/// The length of a release's own capsule, if that starts so many `known` bytes before its tip.
+fn own_len(held: &Release, known: usize, is_abridged: bool) -> Option<usize> {
+    // The held release's tail is among the known bytes, so it must not count again as part of its statement.
+    Some(known + held.packed_bytes(is_abridged)?.saturating_sub(held.tail.len()) + TRAILER_BYTES)
+}
+
 fn goes_on_from(class: &Class, held: &Release, shape: Shape) -> bool {
     let Some(known) = shape.bytes_before(held.tip()) else { return false };
-    // The held release's tail is among the known bytes, so it must not count again as part of its statement.
-    let own_len =
-        |is_abridged| Some(known + held.packed_bytes(is_abridged)?.saturating_sub(held.tail.len()) + TRAILER_BYTES);
+    let own_len = |is_abridged| own_len(held, known, is_abridged);
     // A new step may be shorter than what abridging saves, so only the exact length shows the held statement in full.
     Some(shape.capsule_bytes()) > own_len(true)
         && (is_abridged(class, held, held.tip().saturating_sub(known as u64))
@@ -160,8 +176,14 @@ impl<'a> Base<'a> {
     /// The capsule that `shards` give, and its statement, if that has a right stamp. Nothing else has been checked.
     pub fn open(&self, catalog: &Catalog, shards: &[Shard<'_>]) -> Option<(Statement, Solver)> {
         let capsule = Solver::new(self.known, shards)?;
-        let statement = Statement::unpack(capsule.statement(), self.release.map(|release| &**release))?;
-        statement.head().stamp(catalog.trust.stamp_bits_of(&statement.head()).ok()?)?;
+        let unpack = |earlier| {
+            let statement = Statement::unpack(capsule.statement(), earlier)?;
+            statement.head().stamp(catalog.trust.stamp_bits_of(&statement.head()).ok()?)?;
+            Some(statement)
+        };
+        // A step that starts where the staged steps end may lead on from either of the rollout's releases.
+        let general = self.release.filter(|release| release.is_staged()).map(Release::general_body);
+        let statement = unpack(self.release.map(|release| &**release)).or_else(|| unpack(Some(general?)))?;
         Some((statement, capsule))
     }
 }

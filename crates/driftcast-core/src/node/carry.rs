@@ -32,7 +32,8 @@ impl Export {
         let classes = catalog.classes.values();
         let releases = classes.flat_map(|class| class.releases().chain(class.stand_in(&catalog.trust, holdings)));
         let releases = releases.chain(catalog.classes.values().filter_map(|class| carried_shortcut(catalog, class)));
-        let named: BTreeSet<_> = releases.flat_map(|release| release.payloads()).map(|spec| spec.id).collect();
+        let named: BTreeSet<_> =
+            releases.flat_map(|release| release.general_body().all_payloads()).map(|spec| spec.id).collect();
         let whole = holdings.values().filter(|holding| holding.partial().is_none() && named.contains(&holding.spec.id));
         Self { statements, payloads: whole.map(|holding| holding.spec).collect() }
     }

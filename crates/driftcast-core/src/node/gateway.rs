@@ -62,13 +62,15 @@ pub struct Told {
 struct Mark {
     head_hash: [u8; 8],
     urgent: Version,
+    /// How far every peer has the log. Some never fetch a staged step.
     position: u64,
 }
 
 impl Mark {
     fn of(release: &Release) -> Self {
         let head = release.statement().pieces().first().map_or(&[][..], |head| head);
-        Self { head_hash: hash::cut(&[head]), urgent: release.urgent, position: release.position() }
+        let position = if release.rollout.is_some() { release.tip() } else { release.position() };
+        Self { head_hash: hash::cut(&[head]), urgent: release.urgent, position }
     }
 }
 
@@ -79,6 +81,7 @@ pub struct Untold {
     /// Whether it is a root, or brings a new urgent version.
     pub traffic: Traffic,
     /// What a peer with the release before then lacks, if a [`Stock`] has enough: a payload, and how many symbols.
+    /// That is none if most peers have the payload, and the others are about to ask for it.
     pub lack: Option<(PayloadId, u32)>,
 }
 
@@ -192,9 +195,22 @@ impl Node {
     }
 }
 
+/// What a peer lacks of the general release, or else of the staged one.
 fn lack_after(before: Option<&Mark>, release: &Release) -> Option<(PayloadId, u32)> {
+    lack_from(before.map(|before| before.position), release).or_else(|| {
+        let staged = release.staged()?;
+        let (id, symbols) = lack_from(Some(release.tip()), staged)?;
+        // The general log has passed the staged steps only if an earlier statement had them.
+        Some((id, if staged.tip() <= release.position() { 0 } else { symbols }))
+    })
+}
+
+fn lack_from(position: Option<u64>, release: &Release) -> Option<(PayloadId, u32)> {
     let spec = release.payloads().next()?;
-    let lacked_bytes = match before.and_then(|before| release.position().checked_sub(before.position)) {
+    let step_bytes = |from| {
+        release.offset_of(from).map(|offset| release.log_len() - offset).or(release.position().checked_sub(from))
+    };
+    let lacked_bytes = match position.and_then(step_bytes) {
         Some(step_bytes) if step_bytes <= release.tail.len() as u64 => return None,
         Some(step_bytes) if step_bytes <= release.log_len() => step_bytes.min(spec.len),
         _ => spec.len,

@@ -19,9 +19,9 @@ impl Node {
         let (catalog, holdings) = (&self.state.catalog, &self.state.payloads.holdings);
         let releases: Vec<Release> = (catalog.classes.values())
             .flat_map(|class| class.releases().chain(class.shortcut()).chain(class.stand_in(&catalog.trust, holdings)))
-            .cloned()
+            .map(Release::general)
             .collect();
-        let payloads = releases.iter().flat_map(|release| release.payloads()).filter_map(|spec| {
+        let payloads = releases.iter().flat_map(|release| release.all_payloads()).filter_map(|spec| {
             let PayloadState::Whole(merkle_cap) = &holdings.get(&spec.id)?.state else { return None };
             Some((spec.id, merkle_cap.clone()))
         });
@@ -37,7 +37,7 @@ impl Node {
         let lacked = releases.filter_map(|entry| {
             let class = catalog.classes.get(&entry.class);
             let is_news = |class: &Class| {
-                class.releases().all(|held| held.version != entry.version)
+                class.releases().all(|held| held.general_body().version != entry.version)
                     && class.would_take(entry.version, entry.urgent(), || true)
             };
             let is_urgent = class.map_or(entry.urgent() != Version::NONE, |class| class.lacks_urgent(entry.urgent()));

@@ -36,7 +36,9 @@ pub fn export(args: &CarryArgs) -> Result<()> {
     };
     println!("wrote {len} bytes to {}", args.file.display());
     let written = OpenParcel::read(RealDisk::blob(File::open(&args.file)?)?)?;
-    let whole: Vec<_> = releases(&written).into_iter().filter(|release| is_whole(release, &written)).collect();
+    let releases =
+        releases(&written).into_iter().flat_map(|release| release.staged_body().into_iter().chain([release]));
+    let whole: Vec<_> = releases.filter(|release| is_whole(release, &written)).collect();
     let is_carried = |class: &ClassName, version| whole.iter().any(|it| it.class == *class && it.version >= version);
     let lacking = active.iter().filter(|(class, version)| !is_carried(class, *version));
     let lacking: Vec<_> = lacking.map(|(class, _)| class.as_str()).collect();

@@ -79,7 +79,7 @@ fn add_delegated(issuer: &Issuer, status: &Status, parcel: &mut Parcel) {
     for report in delegated {
         let release =
             releases.iter().find(|release| release.class == report.class && release.version >= report.version);
-        let specs: Vec<_> = release.iter().flat_map(|release| release.payloads()).collect();
+        let specs: Vec<_> = release.iter().flat_map(|release| release.all_payloads()).collect();
         let found = specs.iter().filter_map(|spec| payloads.iter().find(|(hash, _)| spec.matches(hash)));
         let found: Vec<_> = found.map(|(_, payload)| (*payload).clone()).collect();
         if release.is_none() || found.len() < specs.len() {

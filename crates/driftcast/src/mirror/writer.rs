@@ -138,7 +138,7 @@ impl Writer {
         let head = Head::new(&trust, &releases, |spec| has(&files, spec));
         // A server that has just started would otherwise wake its devices with one partial head after another.
         let is_whole = !heartbeats.0.is_empty()
-            && intended.iter().flat_map(|release| release.payloads()).all(|spec| has(&files, spec));
+            && intended.iter().flat_map(|release| release.all_payloads()).all(|spec| has(&files, spec));
         let is_early = old.is_none() && !is_whole && self.started_at.elapsed() < RIPENING;
         if is_early || (old.as_ref() != Some(&head) && !self.swap(&head)?) {
             return Ok(Duration::ZERO);
@@ -148,7 +148,7 @@ impl Writer {
             self.site.put(HEARTBEATS, heartbeats.to_bytes().into())?;
         }
 
-        let payloads = releases.iter().chain(&intended).flat_map(|release| release.payloads());
+        let payloads = releases.iter().chain(&intended).flat_map(|release| release.all_payloads());
         let blocks = payloads.flat_map(BlockFile::all).map(|file| file.path());
         let named = statements.clone().map(|statement| StatementFile::of(statement).path()).chain(blocks).collect();
         let expired = self.leftovers.expired(&files, &named, Instant::now());
@@ -172,7 +172,7 @@ impl Writer {
     ) -> Result<()> {
         let statement = |it: &Statement| (StatementFile::of(it).path(), Content::Statement(it.to_bytes().into()));
         let mut contents: BTreeMap<_, _> = statements.map(statement).collect();
-        for file in releases.iter().flat_map(|release| release.payloads()).flat_map(BlockFile::all) {
+        for file in releases.iter().flat_map(|release| release.all_payloads()).flat_map(BlockFile::all) {
             if let Some(merkle_cap) = offer.payloads.get(&file.spec.id).cloned() {
                 contents
                     .insert(file.path(), Content::Block(Block { file, merkle_cap, storage: self.handle.storage() }));
@@ -250,11 +250,11 @@ impl Writer {
     /// Writes some of the blocks that are lacking, short and urgent ones first. Returns whether none is left.
     fn write_blocks(&mut self, offer: &Offer, releases: &[Release], files: &mut BTreeSet<String>) -> bool {
         let mut lacking = BTreeMap::new();
-        for release in releases {
+        for release in releases.iter().chain(releases.iter().filter_map(Release::staged)) {
             for (place, spec) in release.payloads().enumerate() {
                 let Some(merkle_cap) = offer.payloads.get(&spec.id) else { continue };
                 let is_urgent = release.decision() == release.urgent;
-                let rank = (spec.len > MAX_LINEAR_BYTES, place > 0, !is_urgent, spec.len, spec.id);
+                let rank = (spec.len > MAX_LINEAR_BYTES, release.is_staged(), place > 0, !is_urgent, spec.len, spec.id);
                 let is_lacking = |path: String| !files.contains(&path) && !self.unwritten.contains_key(&path);
                 let blocks = BlockFile::all(spec).filter(|file| is_lacking(file.path()));
                 lacking.extend(blocks.map(|file| ((rank, file.block), (file, merkle_cap))));
@@ -294,7 +294,8 @@ impl Writer {
         let ripeness = |release: &Release| {
             let file = StatementFile::of(release.statement());
             let seen_at = *self.seen_at.entry(file).or_insert(earlier.get(&file).copied().unwrap_or_else(Instant::now));
-            let is_given = release.len == 0 || release.payloads().take(1).all(|spec| has(files, spec));
+            let is_given = |it: &Release| it.len == 0 || it.payloads().take(1).all(|spec| has(files, spec));
+            let is_given = is_given(release) && release.staged().is_none_or(is_given);
             (release.clone(), is_given || seen_at.elapsed() > RIPENING)
         };
         offer.releases.iter().map(ripeness).collect()

@@ -98,24 +98,31 @@ pub fn page(view: View<'_>, mtu: usize, number: u64) -> Inventory {
     Inventory { after, more: start + size < all.len(), gives, newest }
 }
 
+/// The version by which neighbours know a release: that of its statement.
+fn version_on_air(release: &Release) -> Version {
+    release.general_body().version
+}
+
 pub fn can_give(view: View<'_>, id: ClassId) -> bool {
     let Some(class) = view.catalog.classes.get(&id) else { return false };
     let holds_some = || class.newest.iter().flat_map(|newest| newest.payloads()).any(|spec| view.is_whole(spec.id));
-    if class.takes { class.active_version() == class.newest_version() } else { holds_some() }
+    if class.takes {
+        class.active.as_ref().map_or(Version::NONE, version_on_air) == class.newest_version()
+    } else {
+        holds_some()
+    }
 }
 
-/// Whether the advert's sender says that it can give a release of which this device wants a payload.
-pub fn gives_wanted(view: View<'_>, advert: &Advert) -> bool {
-    given_and_wanted(view, advert).next().is_some()
+/// The releases that a neighbour may have if it says that it can give this version of a class. A staged release is among
+/// them, although a program that knows no rollouts says the same and has none of it.
+pub fn given(view: View<'_>, (id, version): (ClassId, Version)) -> impl Iterator<Item = &Release> {
+    let releases = view.catalog.classes.get(&id).into_iter().flat_map(Class::releases);
+    releases.filter(move |release| version_on_air(release) <= version)
 }
 
-/// The entries of an advert's inventory that [`gives_wanted`] holds for.
+/// The entries of an advert's inventory by which its sender can give a release of which this device wants a payload.
 pub fn given_and_wanted(view: View<'_>, advert: &Advert) -> impl Iterator<Item = (ClassId, Version)> {
-    let is_wanted = move |&(id, version): &(ClassId, Version)| {
-        let releases = view.catalog.classes.get(&id).into_iter().flat_map(Class::releases);
-        let mut payloads = releases.filter(|release| release.version <= version).flat_map(|release| release.payloads());
-        payloads.any(|spec| view.wanted.iter().any(|wanted| wanted.id == spec.id))
-    };
+    let is_wanted = move |entry: &(ClassId, Version)| given(view, *entry).any(|release| view.wants_some_of(release));
     advert.inventory.iter().filter(move |_| !view.wanted.is_empty()).flat_map(Inventory::given).filter(is_wanted)
 }
 
@@ -169,9 +176,9 @@ pub fn lacked<'a>(view: View<'a>, advert: &Advert, mut answer: impl FnMut(&'a St
         let other = class.active.as_ref().or(class.history.releases().next().filter(|_| stand_in.is_none()));
         let is_lacked = |held: &&Release| {
             catalog.trust.upholds(held)
-                && held.version < class.newest_version()
+                && version_on_air(held) < class.newest_version()
                 && held.urgent > lacking.active
-                && held.version != lacking.fallback
+                && version_on_air(held) != lacking.fallback
         };
         stand_in.into_iter().chain(other).filter(is_lacked).for_each(|held| answer(held.statement()));
     }

@@ -209,11 +209,9 @@ impl Requests {
         if view.wanted.len() <= LEAST_REQUESTS {
             return;
         }
-        for (class, version) in advert::given_and_wanted(view, heard) {
-            let releases = view.catalog.classes[&class].releases().filter(|release| release.version <= version);
-            for spec in releases.flat_map(|release| release.payloads()) {
-                self.transfers.entry(spec.id).and_modify(|transfer| transfer.is_offered = true);
-            }
+        let given = advert::given_and_wanted(view, heard).flat_map(|entry| advert::given(view, entry));
+        for spec in given.flat_map(|release| release.payloads()) {
+            self.transfers.entry(spec.id).and_modify(|transfer| transfer.is_offered = true);
         }
     }
 

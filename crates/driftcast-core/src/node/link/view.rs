@@ -85,9 +85,15 @@ impl<'a> View<'a> {
         self.holdings.get(&id).is_some_and(|holding| holding.partial().is_none())
     }
 
-    /// How far down its class's newest release the payload comes. The first is what those who are up to date need next.
+    pub fn wants_some_of(&self, release: &Release) -> bool {
+        release.payloads().any(|spec| self.wanted.iter().any(|wanted| wanted.id == spec.id))
+    }
+
+    /// How far down its class's newest or staged release the payload comes. The first is what those who are up to date
+    /// need next.
     pub fn rank(&self, id: PayloadId) -> usize {
         let newest = self.catalog.classes.values().filter_map(|class| class.newest.as_ref());
+        let newest = newest.flat_map(|release| [release].into_iter().chain(release.staged()));
         newest.filter_map(|release| release.payloads().position(|spec| spec.id == id)).min().unwrap_or(usize::MAX)
     }
 
@@ -116,9 +122,12 @@ impl<'a> View<'a> {
         class.stand_in(&self.catalog.trust, self.holdings)
     }
 
+    /// The releases that may bring an urgent version. A staged one is never needed for that, so it spends no reserve.
     fn releases(&self) -> impl Iterator<Item = &'a Release> {
         let classes = self.catalog.classes.values();
-        classes.flat_map(|class| class.releases().chain(class.shortcut()).chain(self.stand_in(class)))
+        classes
+            .flat_map(|class| class.releases().chain(class.shortcut()).chain(self.stand_in(class)))
+            .filter(|it| !it.is_staged())
     }
 
     /// Whether a signed release says that the payload leads to an urgent version.

@@ -117,6 +117,8 @@ impl Editor {
         let mtu = shared.config.mtu.min(LARGEST_FRAME_BYTES) - control::PUSH_BYTES;
         let items = untold.iter().map(|untold| {
             let release = node.newest_releases().find(|release| *release.statement() == untold.statement);
+            // A rollout's capsule has the general release's last step, which guests have unless it is a revocation.
+            let release = release.filter(|it| it.rollout.is_none() || untold.traffic == Traffic::Urgent);
             let stock = untold.lack.and_then(|(id, _)| self.awaited.get(&id)?.as_ref());
             Item { untold, stock, capsule: release.and_then(|release| node.capsule_frame(release, mtu)) }
         });

@@ -98,7 +98,10 @@ impl Item<'_> {
             return vec![capsule];
         }
         let Some(statement) = wire::statement_frames(&self.untold.statement, mtu) else { return Vec::new() };
-        let lacked = self.stock.zip(self.untold.lack).filter(|(stock, lack)| stock.bytes_of(lack.1) <= unasked_bytes);
+        let lacked = self
+            .stock
+            .zip(self.untold.lack)
+            .filter(|(stock, lack)| lack.1 > 0 && stock.bytes_of(lack.1) <= unasked_bytes);
         let whole = lacked.and_then(|(stock, (_, symbols))| with_symbols(statement.clone(), stock, 0..symbols, mtu));
         whole.into_iter().chain([statement]).find(|frames| frames.len() <= MAX_FRAMES).unwrap_or_default()
     }

@@ -32,6 +32,7 @@ fn replaced<'a>(class: &Class, release: &Release, view: View<'_>, sent: &[Sent<'
             && release.offset_of(former.checkpoint.position).is_some()
             && view.is_whole(former.checkpoint.payload.id)
             && view.catalog.trust.upholds(former)
+            && !former.is_staged()
     };
     class.known_releases().filter(leads_on).find_map(|former| {
         sent.iter().copied().find(|(item, sent_bytes)| {

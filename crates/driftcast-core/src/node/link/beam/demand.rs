@@ -74,6 +74,8 @@ enum Role {
     Shortcut(Sequel),
     /// It is the last of those.
     Passed(Sequel),
+    /// It is staged. If it descends from the general release, it adds so many bytes to the log.
+    Staged(Option<u64>),
 }
 
 /// What has followed a shortcut.
@@ -118,7 +120,11 @@ pub fn releases(view: View<'_>) -> impl Iterator<Item = &Release> {
         let is_in_force =
             |active: &&Release| active.version < class.newest_version() && view.catalog.trust.upholds(active);
         let stand_in = view.stand_in(class).filter(|it| view.catalog.may_beam_former(class, it));
-        class.newest.iter().chain(class.active.iter().filter(is_in_force)).chain(stand_in)
+        // Listeners hear the newest release too, so a rollout that it has ended is of use only for its general release.
+        let general = |active: &Release| {
+            class.known_releases().find(|it| !it.is_staged() && it.statement() == active.statement())
+        };
+        class.newest.iter().chain(class.active.iter().filter(is_in_force).filter_map(general)).chain(stand_in)
     })
 }
 
@@ -174,6 +180,21 @@ impl<'a> DemandBuilder<'a> {
             let passed = shortcuts.iter().find(|(shortcut, _)| shortcut.class == release.class);
             self.add_release(release, passed.map_or(Role::Usual, |(_, sequel)| Role::Passed(*sequel)));
         }
+        let catalog = self.view.catalog;
+        for newest in catalog.classes.values().filter(|class| catalog.may_beam(class)).flat_map(|class| &class.newest) {
+            self.add_staged(newest);
+        }
+    }
+
+    /// A staged release is routine news, and has lanes for what the general one does not bring. A dear one is left out while
+    /// a revocation is within its promised time, since its minimum share could take most of the beam.
+    fn add_staged(&mut self, general: &Release) {
+        let Some(staged) = general.staged() else { return };
+        let step_bytes = staged.offset_of(general.tip()).map(|offset| staged.log_len() - offset);
+        let is_dear = step_bytes.unwrap_or(typical_bytes(staged)) > self.config.bytes_in(DEAR_US);
+        if !(is_dear && self.urgency.newest_s < shares::PROMISE_S) {
+            self.add_release(staged, Role::Staged(step_bytes));
+        }
     }
 
     /// What has followed a shortcut that needs no minimum shares of its own. `None` if the shortcut is not worth a
@@ -222,6 +243,7 @@ impl<'a> DemandBuilder<'a> {
 
     fn add_release(&mut self, release: &Release, role: Role) {
         let (age_s, urgent_s) = (self.urgency.release_age_s(release), self.urgency.urgent_age_s(release));
+        let urgent_s = if release.is_staged() { f64::INFINITY } else { urgent_s };
         let (typical_bytes, log_bytes, count) = (typical_bytes(release), release.log_len(), self.items.len());
         let traffic = Traffic::of(urgent_s < URGENT_S && role != Role::Passed(Sequel::Dear));
         let mut urgent = self.revocation(urgent_s, if matches!(role, Role::Passed(_)) { PASSED_PART } else { 1.0 });
@@ -261,6 +283,9 @@ impl<'a> DemandBuilder<'a> {
             let most_bytes = match role {
                 Role::Passed(Sequel::Appended(bytes)) if newer_bytes == 0 => bytes,
                 Role::Shortcut(Sequel::Appended(_)) if newer_bytes > 0 => 0,
+                Role::Staged(_) if release.general_body().payloads().any(|shared| shared == spec) => 0,
+                Role::Staged(Some(bytes)) if bytes <= release.tail.len() as u64 => 0,
+                Role::Staged(Some(bytes)) if *spec != release.checkpoint.payload => bytes.saturating_sub(newer_bytes),
                 _ => u64::MAX,
             };
             let is_checkpoint = *spec == release.checkpoint.payload;
@@ -272,10 +297,11 @@ impl<'a> DemandBuilder<'a> {
             let need_bytes = match role {
                 _ if newer_bytes > 0 => spec.len,
                 Role::Passed(Sequel::Appended(bytes)) => bytes,
+                Role::Staged(Some(bytes)) => part(bytes),
                 _ => part(typical_bytes).max(if has_newcomers { opening_bytes } else { 0 }),
             };
             let mut item = Item { payload: Some(*spec), need_bytes, ..alone() };
-            if is_checkpoint && !matches!(role, Role::Shortcut(_) | Role::Passed(Sequel::Dear)) {
+            if is_checkpoint && !matches!(role, Role::Shortcut(_) | Role::Passed(Sequel::Dear) | Role::Staged(_)) {
                 item = checkpoints::or_former(item, release, self.view, self.terms.sent);
             }
             // A shortcut may have the same checkpoint as the release that has passed it.
@@ -287,6 +313,9 @@ impl<'a> DemandBuilder<'a> {
                 self.add(item, groups);
             }
             newer_bytes += spec.len;
+        }
+        if release.is_staged() {
+            return;
         }
         // An empty bundle needs no payload, and nor does a return to a version that devices have.
         if release.len == 0 || typical_bytes == 0 {

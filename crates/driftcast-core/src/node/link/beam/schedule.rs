@@ -70,7 +70,7 @@ fn capsule(
     min_share: f64,
 ) -> Option<Item> {
     let mut releases = view.catalog.classes.values().flat_map(|class| class.known_releases());
-    let release = releases.find(|release| *release.statement() == plain.statement)?;
+    let release = releases.find(|release| !release.is_staged() && *release.statement() == plain.statement)?;
     let is_newest_payload = release.payloads().next() == plain.payload.as_ref();
     let offer = is_newest_payload.then(|| Offer::of(view, release, config))??;
     let is_short = offer.reach_bytes() < release.log_len();

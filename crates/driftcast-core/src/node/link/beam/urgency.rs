@@ -18,7 +18,7 @@ const YIELD_S: f64 = 12.0 * HOUR_S;
 pub struct Urgency<'a> {
     catalog: &'a Catalog,
     /// The age of the newest revocation or young root.
-    newest_s: f64,
+    pub newest_s: f64,
 }
 
 impl<'a> Urgency<'a> {

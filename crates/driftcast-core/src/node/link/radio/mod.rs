@@ -44,7 +44,7 @@ use super::tuning::{LINE_NEIGHBOURS, MAX_REQUESTS, REPEATS, Timing};
 use super::{Allowance, Context, LinkConfig, LinkId, Path, Silence, Traffic, advert};
 use crate::Uptime;
 use crate::node::agenda::News;
-use crate::statement::{Kind, Statement};
+use crate::statement::{Kind, Release, Statement};
 use crate::wire::slice::{Slice, write_chopped};
 use crate::wire::{self, Advert, Priority, Request};
 
@@ -274,8 +274,12 @@ impl Shared {
         if is_new && heard.is_arrival() {
             self.timers.backoff.meet(heard.nonce);
         }
-        // In a pair, a holder that keeps advertising and does not answer has lost the requests in a fade.
-        if (is_new || self.timers.others() <= 1) && advert::gives_wanted(cx.view, heard) {
+        // In a pair, a holder that keeps advertising and does not answer has lost the requests in a fade. But it may never
+        // have a staged payload, so only a new neighbour is hurried for that.
+        let is_worth_hurry = |release: &Release| is_new || (!release.is_staged() && cx.view.wants_some_of(release));
+        let view = cx.view;
+        let mut given = advert::given_and_wanted(view, heard).flat_map(|entry| advert::given(view, entry));
+        if (is_new || self.timers.others() <= 1) && given.any(is_worth_hurry) {
             self.asker.hurry(now, &mut self.timers);
             if is_new && heard.is_arrival() {
                 self.asker.meet_holder();
