@@ -31,7 +31,8 @@ pub fn best<'a>(
         Reason::StandIn => is_whole(it) || (is_deliverable(it, is_held) && !is_deliverable(later, is_held)),
         Reason::Donor => is_held(&it.checkpoint.payload) && later.offset_of(it.checkpoint.position).is_some(),
     };
-    let eligible = former.filter(|it| it.version < later.version && !it.retires).filter(serves);
+    // A later statement has ended or replaced the rollout of any former one.
+    let eligible = former.filter(|it| it.version < later.version && !it.retires && !it.is_staged()).filter(serves);
     let key = |it: &&Release| (it.urgent, reason == Reason::StandIn && is_whole(it), it.version);
     if reason == Reason::Shortcut { eligible.min_by_key(key) } else { eligible.max_by_key(key) }
 }

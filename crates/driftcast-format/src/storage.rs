@@ -31,7 +31,7 @@ pub enum Key {
 impl Key {
     /// Where a release's statement is kept.
     pub fn of_release(release: &Release) -> Self {
-        Self::Release(release.class.clone(), release.version)
+        Self::Release(release.class.clone(), release.general_body().version)
     }
 }
 

@@ -35,7 +35,8 @@ impl Carried {
     /// Moves on through `releases`, as far as what is held leads.
     pub fn advanced<'a>(mut self, releases: impl Iterator<Item = &'a Release>, holdings: &Holdings) -> Self {
         let is_whole = |spec: &&PayloadSpec| holdings.get(&spec.id).is_some_and(|holding| holding.partial().is_none());
-        let mut later: Vec<_> = releases.filter(|release| release.decision() > self.decision).collect();
+        let mut later: Vec<_> =
+            releases.filter(|release| !release.is_staged() && release.decision() > self.decision).collect();
         later.sort_by_key(|release| release.version);
         for release in later {
             if release.decision() > self.decision && self.ways(release).iter().any(|way| way.iter().all(is_whole)) {

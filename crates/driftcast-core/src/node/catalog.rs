@@ -86,13 +86,13 @@ impl Catalog {
         for minimum in floor.minimums {
             catalog.entry(&minimum.class, config).bounds.push(minimum.clone());
             // It is passed on like any release, so that an issuer which has forgotten it can learn what to outrank.
-            releases.push(minimum);
+            releases.push(minimum.general());
         }
         for release in active {
             let is_upheld = catalog.trust.upholds(&release);
             let class = catalog.entry(&release.class, config);
             class.dates.hear(release.issued, now);
-            class.newest = is_upheld.then(|| release.clone());
+            class.newest = is_upheld.then(|| release.general());
             class.bounds.push(release.clone());
             class.active = Some(release);
         }
@@ -107,8 +107,9 @@ impl Catalog {
         for release in releases {
             let is_upheld = self.trust.upholds(&release);
             let class = self.entry(&release.class, config);
-            if class.active.is_none() && class.floor == Some(release.version) && !class.bounds.contains(&release) {
-                class.bounds.push(release.clone());
+            let lost = class.floor.filter(|_| class.active.is_none()).and_then(|floor| release.at(floor));
+            if let Some(lost) = lost.filter(|lost| !class.bounds.contains(lost)) {
+                class.bounds.push(lost);
                 class.dates.hear(release.issued, now);
             }
             if is_upheld && class.would_take(release.version, release.urgent, || false) {
@@ -163,10 +164,13 @@ impl Catalog {
             // The issuer has set its clock back, so that confirmation was dated in the future.
             class.confirmed.take_if(|(_, time)| *time > heartbeat.time);
             // Of two bundles with one version, a device that has activated neither takes the one that the issuer names.
-            let is_disputed = |release: &Release| heartbeat.listing(*id).is_some_and(|listed| listed.disputes(release));
+            let is_disputed = |release: &Release| {
+                heartbeat.listing(*id).is_some_and(|listed| listed.disputes(release.general_body()))
+            };
             class.revocations.make_way(is_disputed);
-            if class.newest.take_if(|newest| is_disputed(newest) && class.floor != Some(newest.version)).is_some() {
-                class.newest = class.active.clone().filter(|active| self.trust.upholds(active));
+            let was_active = |newest: &Release| class.floor.is_some_and(|floor| newest.at(floor).is_some());
+            if class.newest.take_if(|newest| is_disputed(newest) && !was_active(newest)).is_some() {
+                class.newest = class.active.as_ref().map(Release::general).filter(|active| self.trust.upholds(active));
                 has_displaced = true;
             }
         }
@@ -177,7 +181,7 @@ impl Catalog {
     /// Whether the heartbeat gives this release's version to another bundle.
     pub fn disputes(&self, release: &Release) -> bool {
         let listing = self.heartbeat.as_ref().and_then(|heartbeat| heartbeat.listing(release.class.id()));
-        listing.is_some_and(|listing| listing.disputes(release))
+        listing.is_some_and(|listing| listing.disputes(release.general_body()))
     }
 
     /// Takes a statement as its class's [rival](Class::rival), or returns `None` if its head shows it to be none. The
@@ -263,8 +267,7 @@ impl Catalog {
     /// have forgotten them.
     pub fn kept(&self) -> impl Iterator<Item = &Release> {
         self.classes.values().flat_map(move |class| {
-            let refuses_newest = |bound: &Release| class.newest.iter().any(|newest| !newest.may_follow(bound));
-            class.bounds.iter().filter(move |bound| refuses_newest(bound) || self.disputes(bound))
+            class.bounds.iter().filter(move |bound| class.is_newest_refused_by(bound) || self.disputes(bound))
         })
     }
 
@@ -283,7 +286,7 @@ impl Catalog {
         let Some(heartbeat) = &self.heartbeat else { return };
         for (id, class) in &mut self.classes {
             match heartbeat.listing(*id) {
-                Some(listing) if class.active.iter().any(|active| listing.names(active)) => {
+                Some(listing) if class.active.iter().any(|active| listing.names(active.general_body())) => {
                     class.confirmed = Some((class.active_version(), heartbeat.time));
                 }
                 Some(_) => {}
@@ -309,7 +312,7 @@ impl Catalog {
         let is_old_release = |lead: ReleaseLead<'_>| {
             let class = self.classes.get(&ClassId::of(lead.class));
             let is_superseded = class.is_some_and(|class| {
-                head.version <= class.active_version()
+                head.version <= class.active_head_version()
                     || (head.version <= class.newest_version() && !class.lacks_urgent(lead.urgent))
             });
             (is_superseded || !self.upholds(head, lead))
@@ -398,7 +401,7 @@ impl Catalog {
             let listed = self.fresh_heartbeat.as_ref().and_then(|heartbeat| {
                 heartbeat.version_of(*id).or_else(|| Some(unlisted?.max(heartbeat.least_of(&class.name))))
             });
-            class.vouched = fresh.map(|release| release.version).chain(listed).min();
+            class.vouched = fresh.map(|release| release.general_body().version).chain(listed).min();
         }
         self.note_awaited(clock);
     }

@@ -2,10 +2,13 @@
 
 mod in_between;
 mod revocations;
+mod rollout;
 
 use self::in_between::InBetween;
 pub use self::in_between::{Prospect, STUCK_US};
 use self::revocations::Revocations;
+pub use self::rollout::Circumstances;
+use self::rollout::{Standing, Verdict};
 use super::Config;
 use super::carried::Carried;
 use super::dates::Dates;
@@ -33,8 +36,11 @@ pub struct Class {
     pub rumoured: Option<Version>,
     pub revocations: Revocations,
     pub active: Option<Release>,
-    /// The highest release that the newest root upholds.
+    /// The highest release that the newest root upholds. It is never a staged one, so the active one may be above it.
     pub newest: Option<Release>,
+    /// The highest version that has been the newest or rumoured. A new root must not bring back a rollout below it.
+    highest_heard: Version,
+    verdict: Option<Verdict>,
     /// The releases below the newest that bring an urgent version which the device lacks.
     pub in_between: InBetween,
     /// Set if the node only relays the class.
@@ -73,10 +79,12 @@ pub struct Work {
     pub retry_at: Uptime,
     /// Since when every read of the file among the active bundles has failed.
     pub unread_since: Option<Uptime>,
-    /// Patching to this release gave the wrong bytes, so only its own checkpoint is trusted.
+    /// Patching to a release of this statement gave the wrong bytes, so only its own checkpoints are trusted.
     pub unpatchable: Version,
     /// This release's own payloads do not give the bundle that it describes.
     pub broken: Version,
+    /// The same for a staged release. The device then acts as one outside the audience.
+    pub broken_staged: Version,
     /// How many bytes over the cap fetching the newest release would take.
     pub short_bytes: u64,
     /// How much memory beyond the limit making the newest release would take.
@@ -90,6 +98,19 @@ pub struct Work {
     /// Whether the chosen way to a release could start from a [donor](Class::donor) instead.
     pub could_use_donor: bool,
     pub waypoint: Option<Waypoint>,
+}
+
+/// No later decision names a staged release, so whatever rules out its general release rules it out too.
+fn follows(release: &Release, bound: &Release) -> bool {
+    release.may_follow(bound)
+        && (!release.is_staged()
+            || release.general_body().may_follow(bound)
+            || bound.place().id() == release.place().id())
+}
+
+/// Whether nobody has a bundle of the class after `release`. A class's first rollout has a retirement as its general release.
+pub fn ends_class(release: &Release) -> bool {
+    release.retires && release.staged().is_none()
 }
 
 impl Class {
@@ -106,6 +127,8 @@ impl Class {
             revocations: Revocations::default(),
             active: None,
             newest: None,
+            highest_heard: Version::NONE,
+            verdict: None,
             in_between: InBetween::new(takes),
             history: History::default(),
             shortcut: None,
@@ -133,6 +156,11 @@ impl Class {
         self.active.as_ref().map_or(Version::NONE, |release| release.version)
     }
 
+    /// The version by which other nodes know the active release's statement.
+    pub fn active_head_version(&self) -> Version {
+        self.active.as_ref().map_or(Version::NONE, |release| release.general_body().version)
+    }
+
     /// Whether a device that once lost its floor can rely on this class's again. A heartbeat also leaves out a class of
     /// which the issuer is unsure, so the retirement that such a device took may have been a replay.
     pub fn has_sure_floor(&self) -> bool {
@@ -143,6 +171,17 @@ impl Class {
         self.newest.as_ref().map_or(Version::NONE, |release| release.version)
     }
 
+    /// Whether `release` is the newest, or the staged release of that.
+    pub fn is_of_newest(&self, release: &Release) -> bool {
+        release.general_body().version == self.newest_version()
+    }
+
+    /// The version of the newest statement that the device needs room for first.
+    pub fn next_version(&self) -> Version {
+        let is_next = self.standing().is_some() && !self.newest.iter().any(|general| self.is_eligible(general));
+        self.staged().filter(|_| is_next).map_or(self.newest_version(), |staged| staged.version)
+    }
+
     pub fn fallback(&self) -> Option<&Release> {
         self.in_between.releases().next()
     }
@@ -150,12 +189,21 @@ impl Class {
     /// The releases that the device would activate, best first.
     pub fn targets(&self) -> impl Iterator<Item = &Release> {
         let repair = self.lost().filter(|lost| self.is_repair(lost));
-        self.newest.iter().chain(self.fallback()).chain(repair).filter(|it| self.takes && self.is_eligible(it))
+        self.due()
+            .into_iter()
+            .chain(&self.newest)
+            .chain(self.fallback())
+            .chain(repair)
+            .filter(|it| self.takes && self.is_eligible(it))
     }
 
     /// Whether the device may move to `release`. Every release that is fetched for activation, or built, passes here.
     pub fn is_eligible(&self, release: &Release) -> bool {
-        release.version > self.active_version() && self.admits(release)
+        let is_for_device = match release.is_staged() {
+            true => self.due() == Some(release) || self.lost() == Some(release),
+            false => self.standing() != Some(Standing::SkipsGeneral) || !self.is_of_newest(release),
+        };
+        is_for_device && release.version > self.active_version() && self.admits(release)
     }
 
     /// The floor's own release, while its bundle should be active and is not.
@@ -168,7 +216,7 @@ impl Class {
     pub fn is_repair(&self, release: &Release) -> bool {
         let makes_needless =
             |other: &Release| self.admits(other) && (other.version == release.version || other.retires);
-        self.lost() == Some(release) && !self.newest.iter().chain(self.fallback()).any(makes_needless)
+        self.lost() == Some(release) && !self.newest.iter().chain(self.due()).chain(self.fallback()).any(makes_needless)
     }
 
     /// The release whose file may be among the active bundles: the active one, or the floor's while it cannot be read.
@@ -179,7 +227,12 @@ impl Class {
 
     /// Whether activating `release` would undo no decision that the device knows of.
     pub fn admits(&self, release: &Release) -> bool {
-        self.bounds.iter().all(|bound| release.may_follow(bound))
+        self.bounds.iter().all(|bound| follows(release, bound))
+    }
+
+    /// Whether neither release of the newest statement may follow `bound`.
+    pub fn is_newest_refused_by(&self, bound: &Release) -> bool {
+        self.newest.is_some() && !self.newest.iter().chain(self.staged()).any(|release| follows(release, bound))
     }
 
     /// Whether a head may be of a higher [rival](Self::rival) than the one known. Every node takes a release with an
@@ -194,7 +247,7 @@ impl Class {
             && head.version.epoch() >= if self.takes { newest.version } else { newest.decision() }.epoch();
         let is_left_out = (is_above || newest.overlooks_version(head.version, lead.urgent))
             && !(self.takes && self.lacks_urgent(lead.urgent))
-            && self.active_version() != head.version;
+            && self.active_head_version() != head.version;
         let is_twin = || head.version == newest.version && !head.is_like(&newest.statement().head());
         let is_forgotten = head.version > newest.decision() && head.version.epoch() < newest.version.epoch();
         (is_left_out || (!self.takes && (is_forgotten || is_twin())))
@@ -211,13 +264,13 @@ impl Class {
 
     /// Whether the class counts against the limit of 64.
     pub fn is_live(&self) -> bool {
-        self.newest.as_ref().is_some_and(|newest| !newest.retires)
+        self.newest.as_ref().is_some_and(|newest| !ends_class(newest))
     }
 
-    /// The releases that count now: the newest, the fallback, the active one, and the floor's own if its bundle is
-    /// lost.
+    /// The releases that count now: the newest and its staged one, the fallback, the active one, and the floor's own if
+    /// its bundle is lost.
     pub fn releases(&self) -> impl Iterator<Item = &Release> {
-        self.newest.iter().chain(self.fallback()).chain(&self.active).chain(self.lost())
+        self.newest.iter().chain(self.staged()).chain(self.fallback()).chain(&self.active).chain(self.lost())
     }
 
     /// [`Self::releases`], and then the other ones whose payloads or statements are kept.
@@ -261,7 +314,7 @@ impl Class {
     /// Moves the releases that the class has given up to its history. The history keeps those that are offered to
     /// neighbours, and those with bytes that no newer one has.
     pub fn review_history(&mut self, trust: &Trust, holdings: &Holdings, now: Uptime) {
-        if self.newest.as_ref().is_some_and(|newest| newest.retires) {
+        if self.newest.as_ref().is_some_and(ends_class) {
             self.history = History::default();
         }
         self.revocations.settle(self.last_decision());
@@ -285,7 +338,8 @@ impl Class {
     /// Whether this urgent version is above the active decision, or in a relayed class above what the device can pass
     /// on.
     pub fn lacks_urgent(&self, urgent: Version) -> bool {
-        let active = self.takes.then(|| self.active.as_ref().map_or(Version::NONE, |active| active.decision()));
+        let active =
+            self.takes.then(|| self.active.as_ref().map_or(Version::NONE, |active| active.general_body().decision()));
         active.or(self.carried.map(|carried| carried.decision)).is_some_and(|had| urgent > had)
     }
 
@@ -307,8 +361,11 @@ impl Class {
 
     /// The decision of the release that is active, or was so last.
     fn last_decision(&self) -> Version {
-        let floors = self.bounds.iter().find(|bound| self.floor == Some(bound.version));
-        self.active.as_ref().or(floors).map_or(Version::NONE, |release| release.decision())
+        self.active.as_ref().or(self.floors_own()).map_or(Version::NONE, |release| release.general_body().decision())
+    }
+
+    fn floors_own(&self) -> Option<&Release> {
+        self.bounds.iter().find(|bound| self.floor == Some(bound.version))
     }
 
     /// Forgets what replaced keys have said of the class, if the device has no bundle of it and none to fetch. A delegate
@@ -332,17 +389,18 @@ impl Class {
         self.is_ahead(version) && version < self.newest_version() && self.lacks_urgent(urgent)
     }
 
+    /// Statements are compared by their heads. One between a rollout's two versions is news, although it may be refused.
     fn is_ahead(&self, version: Version) -> bool {
-        let is_too_low =
-            version < self.floor.unwrap_or_default() || self.bounds.iter().any(|bound| version < bound.version);
-        !is_too_low && version > self.active_version()
+        let is_too_low = (version < self.floor.unwrap_or_default() && self.floors_own().is_none())
+            || self.bounds.iter().any(|bound| version < bound.general_body().version);
+        !is_too_low && version > self.active_head_version()
     }
 
     /// The in-between releases, and the former ones that could join them.
     pub fn candidates(&self) -> impl Iterator<Item = &Release> {
         let is_other = |former: &&Release| self.in_between.releases().all(|it| it.version != former.version);
         let known = self.in_between.releases().chain(self.history.releases().filter(is_other));
-        known.filter(|release| self.is_in_between(release.version, release.urgent))
+        known.filter(|release| !release.is_staged() && self.is_in_between(release.version, release.urgent))
     }
 
     /// Whether a release would be taken. `has_turn` is asked only of an in-between one that has no free place.
@@ -365,12 +423,12 @@ impl Class {
         let is_repeat = self
             .releases()
             .chain(self.in_between.others())
-            .any(|held| (held.issued, held.sha256) == (release.issued, release.sha256));
+            .any(|held| (held.issued, held.general_body().sha256) == (release.issued, release.sha256));
         if self.dates.has(release.issued) && !is_repeat {
             self.same_date = Some((release.version, now));
         }
         self.dates.hear(release.issued, now);
-        self.rumoured = None;
+        self.highest_heard = self.highest_heard.max(release.version).max(self.rumoured.take().unwrap_or_default());
         self.note_revocation(&release);
         if release.version < self.newest_version() {
             self.in_between.add(release, now);
@@ -390,7 +448,7 @@ impl Class {
     pub fn activated(&mut self, release: Release) {
         self.floor = self.floor.max(Some(release.version));
         (self.work.has_given_way, self.work.unread_since, self.history.donor) = (false, None, None);
-        if let Some((_, heard_at)) = self.same_date.take_if(|(version, _)| *version == release.version) {
+        if let Some((_, heard_at)) = self.same_date.take_if(|(version, _)| *version == release.general_body().version) {
             self.dates.reassign(release.issued, heard_at);
         }
         let former = std::mem::replace(&mut self.bounds, vec![release.clone()]);

@@ -70,11 +70,13 @@ impl History {
         let mut releases = std::mem::replace(&mut self.current, current);
         releases.extend(self.former.drain(..).map(|former| former.release));
         // A log only grows, so a release that lies beyond the newest is of a log that the issuer has abandoned.
-        releases.retain(|release| !self.current.contains(release) && end.is_none_or(|end| release.position() <= end));
+        // A halt goes back to before the staged steps, from which the next rollout may still lead on.
+        let is_in_log = |release: &Release| end.is_none_or(|end| release.general_body().position() <= end);
+        releases.retain(|release| !self.current.contains(release) && is_in_log(release));
         releases.sort_by_key(|release| std::cmp::Reverse(release.version));
         releases.dedup();
         let setting = newest.map(|newest| newest.setting());
-        let other = releases.iter().find(|release| Some(release.setting()) != setting);
+        let other = releases.iter().find(|release| !release.is_staged() && Some(release.setting()) != setting);
         self.other_setting_at = self.other_setting_at.max(other.map(|release| release.tip()));
         self.former.extend(releases.into_iter().map(|release| Former { release, kept: Vec::new(), depth: 0 }));
     }

@@ -147,6 +147,12 @@ impl Node {
         self.settle(now);
     }
 
+    /// Changes [`Config::groups`]. A staged bundle that is active stays so until the issuer's next decision for its class.
+    pub fn join_groups(&mut self, now: Now, groups: BTreeSet<crate::statement::GroupName>) {
+        self.state.join_groups(groups);
+        self.settle(now);
+    }
+
     /// Says that the operator's checks have changed, so that each rejected bundle is tried again at once.
     pub fn check_again(&mut self, now: Now) {
         self.state.check_again();

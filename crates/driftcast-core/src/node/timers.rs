@@ -25,6 +25,8 @@ pub enum Timer {
     Setback,
     /// A fountain's description has come, its symbols are due to be saved, or its next edition to be drafted.
     Fountain,
+    /// A scheduled release is due, or a staged one has been awaited for long enough.
+    Rollout,
     /// A heartbeat or a setback has just come, and the next wake acts on it.
     Soon,
 }

@@ -15,7 +15,7 @@ use self::limiter::{Flaw, Mark, VerifyLimiter};
 use self::objections::Objections;
 use super::agenda::Agenda;
 use super::catalog::{Catalog, NO_RIVAL};
-use super::class::{Class, STUCK_US};
+use super::class::{Class, STUCK_US, ends_class};
 use super::clock::Clock;
 use super::files::Files;
 use super::job::Task;
@@ -291,10 +291,10 @@ impl Admission {
     ) -> Result<(), StatementError> {
         let release = Release::open(&cx.catalog.trust, statement)?;
         let is_live = cx.catalog.classes.get(&release.class.id()).is_some_and(|class| class.is_live());
-        if !is_live && !release.retires && !cx.catalog.has_room() {
+        if !is_live && !ends_class(&release) && !cx.catalog.has_room() {
             return Err(StatementError::TooManyClasses);
         }
-        if is_live && release.retires {
+        if is_live && ends_class(&release) {
             // A release that was refused for want of room may fit now.
             self.limiter.forget_bad();
         }
@@ -451,9 +451,11 @@ impl Context<'_> {
     fn why_lost(&self, statement: &Statement) -> Option<StatementError> {
         let release = self.catalog.trust.verify_release(statement).ok()?;
         let class = self.catalog.classes.get(&release.class.id());
-        let top = class.and_then(|class| class.releases().chain(&class.bounds).max_by_key(|held| held.version));
+        let top = class.and_then(|class| {
+            class.releases().chain(&class.bounds).map(Release::general_body).max_by_key(|held| held.version)
+        });
         let is_upheld = self.catalog.trust.upholds(&release);
-        let is_later = |top: &Release| {
+        let is_later = |top: &ReleaseBody| {
             top.sha256 != release.sha256
                 && !top.place().includes(&release.place())
                 && !top.lineage.postdated.contains(&release.place().id())

@@ -28,6 +28,8 @@ pub struct Bid<'a> {
     /// Set while no routine bid may take the room of its symbols: when that ends, unless another comes.
     pub guarded_until: Option<Uptime>,
     pub outlook: Outlook,
+    /// Set if its release is only [fetched early](Class::fetched_early). It gets the room that the others leave, and is not built.
+    pub is_early: bool,
     /// Whether a later release of its class is in hand.
     is_overtaken: bool,
     /// How many classes lack a later urgent version than its own class does.
@@ -49,7 +51,7 @@ pub enum Outlook {
 
 impl Bid<'_> {
     pub fn is_urgent(&self) -> bool {
-        self.class.lacks_urgent(self.route.release.urgent)
+        !self.is_early && self.class.lacks_urgent(self.route.release.urgent)
     }
 
     pub fn is_for_same_release(&self, other: &Self) -> bool {
@@ -80,17 +82,17 @@ impl<'a> Inputs<'a> {
         for (&id, class) in &self.catalog.classes {
             let later_urgent = lacked(class).map_or(0, |own| all_lacked.iter().filter(|it| **it > own).count() as u64);
             let (library, mut is_overtaken) = (&libraries[&id], false);
-            for release in class.targets().filter(|release| release.version != class.work.broken) {
+            for release in
+                class.targets().chain(class.scheduled()).filter(|release| release.version != class.work.broken)
+            {
                 let mut routes = routes::routes(library, class, release);
                 let over_bytes = |route: &Route| self.setbacks.over_memory(library, route, self.config.memory_bytes);
                 if let Some(least_bytes @ 1..) = routes.iter().map(over_bytes).min() {
-                    short_of_memory.extend((release.version == class.newest_version()).then_some((id, least_bytes)));
+                    short_of_memory.extend((release.version == class.next_version()).then_some((id, least_bytes)));
                 }
                 // A device without its floor never activates what is below the version that it has been told is the newest.
                 let is_ruled_out = class.vouched.is_some() && !self.catalog.vouches_for(class, release);
-                routes.retain(|route| {
-                    over_bytes(route) == 0 && (!is_ruled_out || release.version == class.newest_version())
-                });
+                routes.retain(|route| over_bytes(route) == 0 && (!is_ruled_out || class.is_of_newest(release)));
                 let begun_at = routes.iter().filter_map(|route| library.progress_at(&route.payloads)).max();
                 let overtakes = self.setbacks.rejection(release).is_none() && routes.iter().any(|it| it.is_in_hand);
                 bids.extend(routes.into_iter().flat_map(|route| self.with_scratch(route)).map(
@@ -106,6 +108,8 @@ impl<'a> Inputs<'a> {
                         };
                         let is_guarded = class.lacks_urgent(release.urgent) && !class.is_repair(release);
                         let guarded_until = after(GUARDED_US).filter(|_| is_guarded && outlook != Outlook::Rejected);
+                        let is_early =
+                            class.fetched_early() == Some(release) && !(route.is_in_hand && class.is_eligible(release));
                         Bid {
                             id,
                             class,
@@ -114,6 +118,7 @@ impl<'a> Inputs<'a> {
                             stalls_at,
                             guarded_until,
                             outlook,
+                            is_early,
                             is_overtaken,
                             later_urgent,
                         }

@@ -5,8 +5,9 @@
 //!
 //! 1. The cheapest way to each release that the device will activate, urgent ones first.
 //! 2. The other ways to those releases, or *detours*, which are asked for only if nobody gives the cheapest.
-//! 3. The current releases' other payloads, which the device holds for its neighbours.
-//! 4. The payloads of [former releases](super::history), so that a rollback costs no transfer and a slow neighbour can
+//! 3. The ways to the staged releases that it will activate later, and back from those that it runs.
+//! 4. The current releases' other payloads, which the device holds for its neighbours. Staged releases come last.
+//! 5. The payloads of [former releases](super::history), so that a rollback costs no transfer and a slow neighbour can
 //!    finish one that it has begun.
 
 mod bids;
@@ -14,6 +15,7 @@ mod relayed;
 mod room;
 pub mod routes;
 mod setbacks;
+mod staged;
 
 use std::collections::BTreeMap;
 
@@ -136,6 +138,7 @@ impl Inputs<'_> {
         let empty = Room::new(&libraries, self.setbacks, self.config, used_bytes);
 
         let (bids, short_of_memory) = self.bids(&libraries);
+        let (early, bids): (Vec<_>, Vec<_>) = bids.into_iter().partition(|bid| bid.is_early);
         let mut order: Vec<_> = bids.iter().collect();
         let mut shares = Shares::of(empty.clone(), &order, &[], false);
         let mut plan = Plan { short_of_memory, ..Plan::default() };
@@ -152,7 +155,7 @@ impl Inputs<'_> {
             shares.refused.iter().copied().partition(|(bid, _)| shares.would_win(bid, &guarded, empty.clone()));
         for (bid, short_bytes) in short {
             let has_way = roomless.iter().any(|(other, _)| other.is_for_same_release(bid));
-            let is_newest = bid.route.release.version == bid.class.newest_version();
+            let is_newest = bid.route.release.version == bid.class.next_version();
             if is_newest && !has_way && shares.chosen_for(bid).is_none() {
                 let least_bytes = plan.short.entry(bid.id).or_insert(short_bytes);
                 *least_bytes = short_bytes.min(*least_bytes);
@@ -166,6 +169,12 @@ impl Inputs<'_> {
         if is_contested || !room.roomless.is_empty() {
             room.wanted.sort_by_key(|wanted| (wanted.instead_of.is_some(), !wanted.urgent));
         }
+        for (id, class) in classes {
+            let admitted = room.admit_early(&Vec::from_iter(early.iter().filter(|bid| bid.id == *id)));
+            let short_bytes = admitted.err().filter(|_| class.next_version() > class.newest_version());
+            plan.short.extend(short_bytes.map(|short_bytes| (*id, short_bytes)));
+        }
+        classes.iter().for_each(|(id, class)| room.admit_way_back(*id, class));
         self.admit_for_neighbours(&mut room, &plan.short_of_memory);
         plan.has_lent_room = room.lend(self.asked_bytes);
         self.admit_former(&mut room);
@@ -180,6 +189,13 @@ impl Inputs<'_> {
         let classes = |takes| {
             self.catalog.classes.iter().filter(move |(_, class)| class.takes == takes && (takes || self.relays))
         };
+        // A device that may not activate would stay behind for ever, and never carry a neighbour's patch.
+        let is_behind = |id, class: &Class| {
+            let may_activate =
+                |target| self.catalog.vouches_for(class, target) && self.setbacks.rejection(target).is_none();
+            !short_of_memory.contains_key(id)
+                && class.targets().find(|it| class.is_sought(it)).is_some_and(may_activate)
+        };
         for takes in [true, false] {
             // Every neighbour may have dropped an in-between release, so a long one gets only what the newest ones leave.
             for (id, class) in classes(takes) {
@@ -188,12 +204,7 @@ impl Inputs<'_> {
             }
             for service in Service::ALL {
                 for (id, class) in classes(takes) {
-                    // A device that may not activate would stay behind for ever, and never carry a neighbour's patch.
-                    let may_activate =
-                        |target| self.catalog.vouches_for(class, target) && self.setbacks.rejection(target).is_none();
-                    let is_behind =
-                        !short_of_memory.contains_key(id) && class.targets().next().is_some_and(may_activate);
-                    room.admit_for_others(*id, class, service, is_behind);
+                    room.admit_for_others(*id, class, service, is_behind(id, class));
                 }
             }
         }
@@ -202,6 +213,9 @@ impl Inputs<'_> {
             let held = synopsis_in.chain(class.fallback().filter(|_| !class.takes));
             held.flat_map(|release| release.payloads()).for_each(|spec| room.admit_former(*id, class, spec));
             room.admit_relayed(*id, class, class.fallback(), u64::MAX);
+        }
+        for (id, class) in classes(true).chain(classes(false)) {
+            room.admit_staged(*id, class, is_behind(id, class));
         }
         room.hasten_relayed(self.catalog);
     }

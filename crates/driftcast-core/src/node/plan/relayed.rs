@@ -3,7 +3,7 @@
 //! They get the room that its own classes leave, before any other relayed payload. They are asked for as urgent, after
 //! its own revocations. But nobody may be waiting for one, so only a short one goes ahead of its own routine updates.
 
-use super::room::{Room, Wanted};
+use super::room::Room;
 use crate::ClassId;
 use crate::node::carried::BRIEF_BYTES;
 use crate::node::catalog::{Catalog, Class};
@@ -26,12 +26,7 @@ impl Room<'_> {
     pub fn admit_relayed(&mut self, id: ClassId, class: &Class, release: Option<&Release>, most_bytes: u64) {
         let Some(release) = release else { return };
         let way = self.relayed_way(id, class, release).filter(|(_, bytes)| *bytes <= most_bytes);
-        for spec in way.into_iter().flat_map(|(way, _)| way) {
-            let is_barred = self.setbacks.is_barred(spec.id) && !self.libraries[&id].is_offered(spec);
-            if !is_barred && self.admit(id, &[*spec], (0, 0)).is_ok() {
-                self.want(id, class, release, Wanted { id: spec.id, urgent: false, taken: false, instead_of: None });
-            }
-        }
+        way.into_iter().flat_map(|(way, _)| way).for_each(|spec| self.fetch_if_room(id, class, release, spec, false));
     }
 
     /// Marks the relayed revocations' payloads as urgent, the shortest first. Call it once everything is admitted.

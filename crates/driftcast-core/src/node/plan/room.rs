@@ -6,7 +6,7 @@ use super::bids::Bid;
 use super::routes::{self, Route};
 use super::setbacks::Setbacks;
 use crate::node::Config;
-use crate::node::catalog::Class;
+use crate::node::class::{Class, ends_class};
 use crate::node::job::{Origin, Recipe, WHOLE_BYTES};
 use crate::node::journal::Journal;
 use crate::node::library::Library;
@@ -144,16 +144,12 @@ impl<'a> Room<'a> {
         let instead_of = between
             .map(|other| other.checkpoint.payload.id)
             .filter(|id| self.wanted.iter().any(|wanted| wanted.id == *id));
-        // A repair is fetched only while no neighbour gives a later release.
-        let later = self.wanted.iter().map(|wanted| wanted.id).find(|wanted| self.admitted[wanted].1 == id);
-        let instead_of = if class.is_repair(release) { later } else { instead_of };
+        // A repair or an early bid is fetched only while no neighbour gives what the class needs more.
+        let is_of_class = |wanted: &PayloadId| self.admitted.get(wanted).is_some_and(|(_, of)| *of == id);
+        let better = self.wanted.iter().map(|wanted| wanted.id).find(is_of_class);
+        let instead_of = if class.is_repair(release) || bid.is_early { better } else { instead_of };
         for spec in &route.payloads {
-            self.want(
-                id,
-                class,
-                release,
-                Wanted { id: spec.id, urgent: class.lacks_urgent(release.urgent), taken: true, instead_of },
-            );
+            self.want(id, class, release, Wanted { id: spec.id, urgent: bid.is_urgent(), taken: true, instead_of });
         }
         Ok(())
     }
@@ -271,44 +267,68 @@ impl<'a> Room<'a> {
 
     /// Admits the payloads of one class that the device holds, makes or fetches to do its neighbours a service.
     pub fn admit_for_others(&mut self, id: ClassId, class: &Class, service: Service, is_behind: bool) {
-        let library = &self.libraries[&id];
-        let checkpoints = matches!(service, Service::HeldCheckpoint | Service::LackedCheckpoint);
         // The retirement may need the room that this frees.
-        let is_ending = is_behind && class.targets().next().is_some_and(|target| target.retires);
+        let is_ending = is_behind && class.targets().next().is_some_and(ends_class);
         // An in-between release of a relayed class gets only the room that the newest releases leave.
         let is_relayed_between = |release: &Release| !class.takes && class.fallback() == Some(release);
         for release in class.releases().filter(|release| !is_ending && !is_relayed_between(release)) {
-            let (is_newest, is_active) =
-                (class.newest.as_ref() == Some(release), class.active.as_ref() == Some(release));
-            // A device that is behind fetches nothing for others, since it may be able to make those payloads once it
-            // is up to date.
-            let fetches = is_newest && !is_behind;
-            for spec in release.payloads().filter(|spec| Service::of(library, release, spec) == service) {
-                // Whoever has a version active must be able to serve it, even if it knows of a later one.
-                let is_made =
-                    || library.lacked_bytes(spec) == 0 || (checkpoints && remaking(library, class, release).is_some());
-                let holding = library.holdings.get(&spec.id);
-                let is_started = holding
-                    .is_some_and(|held| is_newest || held.partial().is_some_and(|partial| partial.tried_recompressing));
-                let is_offered = is_newest && library.is_offered(spec);
-                if !(fetches || is_offered || is_started || library.is_whole(spec) || (is_active && is_made()))
-                    || (self.setbacks.is_barred(spec.id) && !is_offered && !is_started)
-                    || self.admit(id, &[*spec], (0, 0)).is_err()
-                {
-                    continue;
-                }
-                // A stream that opens with the checkpoint brings that too.
-                if fetches && !(checkpoints && release.opens_with_checkpoint) {
-                    self.want(
-                        id,
-                        class,
-                        release,
-                        Wanted { id: spec.id, urgent: false, taken: false, instead_of: None },
-                    );
-                } else {
-                    self.keep_sources(id, class, release, spec);
-                }
+            if !class.is_only_carried(release) {
+                self.admit_payloads_of(id, class, release, service, is_behind);
             }
+        }
+    }
+
+    /// [`Self::admit_for_others`], for one release.
+    pub(super) fn admit_payloads_of(
+        &mut self,
+        id: ClassId,
+        class: &Class,
+        release: &Release,
+        service: Service,
+        is_behind: bool,
+    ) {
+        let library = &self.libraries[&id];
+        let checkpoints = matches!(service, Service::HeldCheckpoint | Service::LackedCheckpoint);
+        let is_newest = [class.newest.as_ref(), class.staged()].contains(&Some(release));
+        let is_active = class.active.as_ref() == Some(release);
+        // A device that is behind fetches nothing for others, since it may be able to make those payloads once it
+        // is up to date.
+        let fetches = is_newest && !is_behind;
+        for spec in release.payloads().filter(|spec| Service::of(library, release, spec) == service) {
+            // Whoever has a version active must be able to serve it, even if it knows of a later one.
+            let is_made =
+                || library.lacked_bytes(spec) == 0 || (checkpoints && remaking(library, class, release).is_some());
+            let holding = library.holdings.get(&spec.id);
+            let is_started = holding
+                .is_some_and(|held| is_newest || held.partial().is_some_and(|partial| partial.tried_recompressing));
+            let is_offered = is_newest && library.is_offered(spec);
+            if !(fetches || is_offered || is_started || library.is_whole(spec) || (is_active && is_made()))
+                || (self.setbacks.is_barred(spec.id) && !is_offered && !is_started)
+                || self.admit(id, &[*spec], (0, 0)).is_err()
+            {
+                continue;
+            }
+            // A stream that opens with the checkpoint brings that too.
+            if fetches && !(checkpoints && release.opens_with_checkpoint) {
+                self.want(id, class, release, Wanted { id: spec.id, urgent: false, taken: false, instead_of: None });
+            } else {
+                self.keep_sources(id, class, release, spec);
+            }
+        }
+    }
+
+    /// Admits a payload of `release` and asks for it as routine, unless it is barred or does not fit.
+    pub(super) fn fetch_if_room(
+        &mut self,
+        id: ClassId,
+        class: &Class,
+        release: &Release,
+        spec: &PayloadSpec,
+        taken: bool,
+    ) {
+        let is_barred = self.setbacks.is_barred(spec.id) && !self.libraries[&id].is_offered(spec);
+        if !is_barred && self.admit(id, &[*spec], (0, 0)).is_ok() {
+            self.want(id, class, release, Wanted { id: spec.id, urgent: false, taken, instead_of: None });
         }
     }
 
@@ -428,7 +448,8 @@ pub fn remaking(library: &Library<'_>, class: &Class, release: &Release) -> Opti
     // A device that only relays a class may have no memory for its bundles.
     let is_worth_it = (class.takes || release.opens_with_checkpoint) && is_untried && library.lacked_bytes(spec) > 0;
     // A device that is behind will pass that version anyway, unless the checkpoint is fetched sooner.
-    let is_ahead = release.version > class.active_version() && !release.opens_with_checkpoint;
+    let may_never_pass = release.is_staged() && class.targets().next().is_none();
+    let is_ahead = release.version > class.active_version() && !release.opens_with_checkpoint && !may_never_pass;
     is_worth_it
         .then(|| routes::to_checkpoint(library, class, release))?
         .filter(|recipe| !is_ahead || recipe.steps.len() == 0)

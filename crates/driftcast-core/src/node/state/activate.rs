@@ -49,7 +49,9 @@ impl State {
             }
             Assembled::Needs(need) => self.setbacks.note_need(release, job.origin, need),
             Assembled::WrongBytes if job.origin == Origin::Checkpoint => self.note_broken(release),
-            Assembled::WrongBytes => (class.work.unpatchable, class.work.waypoint) = (release.version, None),
+            Assembled::WrongBytes => {
+                (class.work.unpatchable, class.work.waypoint) = (release.general_body().version, None)
+            }
         }
     }
 
@@ -77,7 +79,8 @@ impl State {
     }
 
     fn note_broken(&mut self, release: &Release) {
-        self.class_of(release).work.broken = release.version;
+        let work = &mut self.class_of(release).work;
+        *if release.is_staged() { &mut work.broken_staged } else { &mut work.broken } = release.version;
         let (class, version) = (&release.class, release.version);
         let message = format!("the payloads of {class} version {version} do not give the bundle that was signed");
         self.agenda.report_trouble(message);

@@ -6,6 +6,7 @@ mod finish;
 mod fountain;
 mod in_between;
 mod replan;
+mod rollouts;
 mod sheltered;
 mod take_back;
 mod upkeep;
@@ -214,6 +215,7 @@ impl State {
             self.catalog.vouch(&self.clock);
             self.agenda.plan_is_stale = true;
         }
+        self.agenda.plan_is_stale |= self.judge_rollouts(now.uptime);
     }
 
     pub fn observe_hardware_clock(&mut self, now: Now, has_followed: bool) {

@@ -24,6 +24,7 @@ impl State {
     pub(super) fn replan(&mut self, now: Now) {
         self.agenda.plan_is_stale = false;
         self.agenda.jobs.reconsider();
+        self.judge_rollouts(now.uptime);
         self.sort_in_between(now.uptime);
         self.forget_superseded(now.uptime);
         self.readmit_active_payloads();
@@ -97,14 +98,14 @@ impl State {
         for (id, class) in &mut self.catalog.classes {
             let short_bytes = short_of_memory.get(id).copied().unwrap_or(0);
             if std::mem::replace(&mut class.work.short_memory_bytes, short_bytes) == 0 && short_bytes > 0 {
-                let (name, version) = (&class.name, class.newest_version());
+                let (name, version) = (&class.name, class.next_version());
                 let message =
                     format!("{name} version {version} needs {short_bytes} bytes more memory than the limit leaves");
                 self.agenda.report_trouble(message);
             }
             let short_bytes = short.get(id).copied().unwrap_or(0);
             if std::mem::replace(&mut class.work.short_bytes, short_bytes) == 0 && short_bytes > 0 {
-                let (name, version) = (&class.name, class.newest_version());
+                let (name, version) = (&class.name, class.next_version());
                 let message =
                     format!("{name} version {version} needs {short_bytes} bytes more than the storage cap leaves");
                 self.agenda.report_trouble(message);
@@ -155,7 +156,7 @@ impl State {
         }
         // A job that paused would only be run again if the plan cannot resume from its waypoint, or has not done so.
         let is_passed_over = |at: &Waypoint| origin != Origin::Waypoint && release.offset_of(at.position).is_some();
-        let may_pause = class.work.unpatchable != release.version
+        let may_pause = class.work.unpatchable != release.general_body().version
             && !class.work.waypoint.as_ref().is_some_and(is_passed_over)
             && self.has_memory_for_waypoint(&release);
         let is_there = class.work.waypoint.as_ref().is_some_and(|at| at.position == release.checkpoint.position);

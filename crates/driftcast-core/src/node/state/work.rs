@@ -64,9 +64,8 @@ impl State {
     /// A revocation that is rejected or has no room does not count, since it may stay so for days.
     pub fn seeks_revocation(&self, class: &Class) -> bool {
         let is_short = class.work.short_bytes > 0 || class.work.short_memory_bytes > 0;
-        let is_stuck = |target: &Release| {
-            (is_short && target.version == class.newest_version()) || self.setbacks.rejection(target).is_some()
-        };
+        let is_stuck =
+            |target: &Release| (is_short && class.is_of_newest(target)) || self.setbacks.rejection(target).is_some();
         class.targets().any(|target| class.lacks_urgent(target.urgent) && !is_stuck(target))
     }
 
@@ -125,19 +124,31 @@ impl State {
             Blocked::Bundle(release) => release == target,
             Blocked::Statement => false,
         };
+        let is_built = |target: &Release| matches!(blocked, Blocked::Bundle(release) if release == target);
         if self.free_unreadable(now, is_blocked) {
             return true;
         }
         let (mut own, mut needed, mut urgent) = (Vec::new(), Vec::new(), Vec::new());
         for class in self.catalog.classes.values().filter(|class| class.takes) {
-            own.extend(class.releases().flat_map(|release| release.payloads()).map(|spec| spec.id));
+            let releases = class.releases().filter(|it| !class.is_only_carried(it) || class.is_sought(it));
+            own.extend(releases.flat_map(|release| release.payloads()).map(|spec| spec.id));
             let donor = |unmade: &PayloadId| class.donor(*unmade, &self.catalog.trust, &self.payloads.holdings);
             own.extend(class.work.unmade.iter().filter_map(donor).map(|donor| donor.checkpoint.payload.id));
-            for target in class.targets() {
+            for target in class.targets().filter(|target| class.is_sought(target) || is_built(target)) {
                 let list = if class.lacks_urgent(target.urgent) { &mut urgent } else { &mut needed };
                 list.extend(
                     routes::cheapest(class, target, &self.payloads.holdings).payloads.iter().map(|spec| spec.id),
                 );
+            }
+        }
+        // What is fetched early gives way to every other update, and takes only spare room for itself.
+        let is_for_target =
+            matches!(blocked, Blocked::Payload(it) if needed.contains(&it.id) || urgent.contains(&it.id));
+        for class in self.catalog.classes.values().filter(|_| !is_for_target) {
+            let Some(early) = class.fetched_early().filter(|early| is_blocked(early)) else { continue };
+            for spec in routes::cheapest(class, early, &self.payloads.holdings).payloads {
+                own.push(spec.id);
+                needed.push(spec.id);
             }
         }
         let urgency = Urgent { catalog: &self.catalog, wanted: &self.wanted };

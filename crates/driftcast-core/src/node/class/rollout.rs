@@ -1,0 +1,128 @@
+//! Whether a device may activate the staged release of its class's newest statement.
+//!
+//! See `journal/rollouts-in-the-planner.md`.
+
+use super::Class;
+use crate::node::Config;
+use crate::node::clock::Clock;
+use crate::statement::Release;
+use crate::{Uptime, Version};
+
+/// A device goes straight from one staged bundle to the next, unless nothing of the next has come for this long.
+const PATIENCE_US: u64 = 60_000_000;
+
+/// Where a device stands in a rollout whose audience it is in.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Standing {
+    /// It waits for the date, or for a later statement that is known to exist.
+    Waiting,
+    /// The staged release is its best target, and the general one the next best.
+    Eligible,
+    /// It may not pass through the general release on its way to the staged one.
+    SkipsGeneral,
+}
+
+/// It names its release, so that it lapses as soon as another statement is the newest.
+pub struct Verdict {
+    staged: Release,
+    standing: Standing,
+    /// When the release was first judged, or last had a symbol.
+    progress_at: Uptime,
+}
+
+/// What a verdict depends on, apart from the class.
+pub struct Circumstances<'a> {
+    pub config: &'a Config,
+    pub clock: &'a Clock,
+    pub now: Uptime,
+    /// The version that the heartbeat gives for the class.
+    pub announced: Option<Version>,
+    /// Whether the device knows the highest version that it has had.
+    pub has_floor: bool,
+    /// Whether the staged bundle has failed the operator's check.
+    pub is_rejected: bool,
+    /// When the last symbol of the staged release came.
+    pub progress_at: Uptime,
+}
+
+impl Class {
+    /// The staged release of the newest statement. Every device carries it, whether or not it may activate it.
+    pub fn staged(&self) -> Option<&Release> {
+        self.newest.as_ref()?.staged()
+    }
+
+    /// `None` unless there is a rollout, and the device is in its audience.
+    pub fn standing(&self) -> Option<Standing> {
+        self.verdict.as_ref().filter(|verdict| self.staged() == Some(&verdict.staged)).map(|verdict| verdict.standing)
+    }
+
+    /// The staged release, while the device is in its audience and may not activate it yet.
+    pub fn scheduled(&self) -> Option<&Release> {
+        self.staged().filter(|_| self.standing() == Some(Standing::Waiting))
+    }
+
+    /// The staged release, once the rollout's terms let the device activate it.
+    pub fn due(&self) -> Option<&Release> {
+        self.staged().filter(|_| self.standing().is_some_and(|standing| standing != Standing::Waiting))
+    }
+
+    /// The staged release, if the device will activate it but waits for the date or needs the general release first.
+    pub fn fetched_early(&self) -> Option<&Release> {
+        self.scheduled().or(self.due().filter(|due| due.version != self.next_version()))
+    }
+
+    /// Whether `release` is a target that has a full claim on room and links.
+    pub fn is_sought(&self, release: &Release) -> bool {
+        self.is_eligible(release) && self.fetched_early() != Some(release)
+    }
+
+    /// Whether `release` is a staged one that has never been active here.
+    pub fn is_only_carried(&self, release: &Release) -> bool {
+        release.is_staged() && self.floor != Some(release.version)
+    }
+
+    /// Works out the [standing](Self::standing). Returns when time alone may change it.
+    pub fn judge_rollout(&mut self, given: &Circumstances<'_>) -> Option<Uptime> {
+        self.highest_heard = self.highest_heard.max(self.rumoured.unwrap_or_default());
+        let before = self.verdict.take();
+        let staged =
+            self.staged().filter(|it| self.takes && self.admits(it) && it.version != self.work.broken_staged)?;
+        let since = before.filter(|before| before.staged == *staged).map_or(given.now, |before| before.progress_at);
+        let progress_at = since.max(given.progress_at);
+        let (standing, until) = self.standing_in(staged, progress_at, given)?;
+        self.verdict = Some(Verdict { staged: staged.clone(), standing, progress_at });
+        until
+    }
+
+    fn standing_in(
+        &self,
+        staged: &Release,
+        progress_at: Uptime,
+        given: &Circumstances<'_>,
+    ) -> Option<(Standing, Option<Uptime>)> {
+        let (terms, &Circumstances { config, clock, now, .. }) = (staged.rollout_terms()?, given);
+        let had = || self.bounds.iter().filter(|bound| bound.is_staged() && bound.sha256 == staged.sha256);
+        // Only a new decision leads away from one that was active, so the terms are not tested twice.
+        if !had().any(|bound| bound.place().id() == staged.place().id()) {
+            if !terms.audience.includes(config.draw, &config.groups) {
+                return None;
+            }
+            // The later statement may have ended the rollout.
+            if given.announced.unwrap_or_default().max(self.highest_heard) > self.newest_version() {
+                return Some((Standing::Waiting, None));
+            }
+            let passed = had().filter_map(|bound| bound.rollout_terms()?.not_before).fold(staged.issued, Ord::max);
+            if let Some(date) = terms.not_before.filter(|date| *date > passed && !clock.has_reached(*date, now)) {
+                return Some((Standing::Waiting, clock.reaches_at(date, now)));
+            }
+        }
+        let patient_until = Some(progress_at + PATIENCE_US).filter(|until| *until > now && !given.is_rejected);
+        Some(match self.shown().filter(|shown| shown.is_staged() && !self.lacks_urgent(staged.urgent)) {
+            Some(shown) if shown.sha256 == staged.sha256 => (Standing::SkipsGeneral, None),
+            Some(_) if patient_until.is_some() => (Standing::SkipsGeneral, patient_until),
+            // It may have had the staged release before it lost its floor, and the general one is below that.
+            _ if !given.has_floor && !given.is_rejected => (Standing::SkipsGeneral, None),
+            _ => (Standing::Eligible, None),
+        })
+    }
+}
