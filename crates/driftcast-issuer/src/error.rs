@@ -67,6 +67,8 @@ pub enum IssuerError {
     DropsPanels,
     #[error("{class} was not published: {cause}")]
     StaleRelease { class: ClassName, cause: &'static str },
+    #[error("nothing was signed for {0}: {1}")]
+    Rollout(ClassName, crate::RolloutRefusal),
     #[error("the root lists no key {0}")]
     UnlistedKey(String),
     #[error("key {0} was made for another fleet than the trust file's")]

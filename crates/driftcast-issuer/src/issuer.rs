@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use driftcast_format::parcel::Parcel;
-use driftcast_format::statement::{HeartbeatBody, Release, Statement, Trust, TrustFile};
+use driftcast_format::statement::{Audience, HeartbeatBody, Release, RolloutTerms, Statement, Trust, TrustFile};
 use driftcast_format::{Bytes, ClassName, Timestamp, Version};
 use driftcast_store::Disk;
 
@@ -15,6 +15,7 @@ use crate::history::{Mark, Outcome};
 use crate::keys::Key;
 use crate::naming::DecisionName;
 use crate::outbox::{self, Cursor, Export};
+use crate::publish::schedule::{self, Due};
 use crate::publish::{self, Content, Decision, Publication, Start};
 use crate::replica::attestation::Note;
 use crate::replica::ledger::Ledger;
@@ -202,7 +203,29 @@ impl Issuer {
     /// Publishes `bundle` as the next version of `class`: [`Self::begin`], and then [`Self::decide`].
     pub fn publish(&self, class: &ClassName, bundle: Bytes, urgent: bool, now: Timestamp) -> Result<Publication> {
         publish::check_size(&bundle)?;
-        self.decide(self.begin(class)?, &Decision { content: Content::Bundle(bundle), urgent, now }, &|_| ())
+        self.decide_now(class, Content::Bundle(bundle), urgent, now)
+    }
+
+    /// As [`Self::publish`], for [some devices or a later time](Content::Staged).
+    pub fn stage(&self, class: &ClassName, bundle: Bytes, terms: RolloutTerms, now: Timestamp) -> Result<Publication> {
+        self.decide_now(class, Content::Staged(bundle, terms), false, now)
+    }
+
+    /// Gives the class's staged bundle to [more devices](Content::Promotion).
+    pub fn promote(&self, class: &ClassName, audience: Audience, now: Timestamp) -> Result<Publication> {
+        self.decide_now(class, Content::Promotion(audience), false, now)
+    }
+
+    /// Ends the class's rollout, so that every device runs [the general bundle](Content::General).
+    pub fn halt(&self, class: &ClassName, urgent: bool, now: Timestamp) -> Result<Publication> {
+        self.decide_now(class, Content::General, urgent, now)
+    }
+
+    /// Signs a plain release of each bundle that is scheduled for everyone, once its date has come by `now` and by a
+    /// shared store's clock. Any number of machines may call it, and only one signs. None does while it has a doubt that
+    /// the schedule stands.
+    pub fn sign_due(&self, now: Timestamp) -> Result<Due> {
+        schedule::sign_due(&self.0, now)
     }
 
     /// Notes what the class holds. Call it as soon as a publication is asked for, before its bundle is read.
@@ -401,6 +424,10 @@ impl Issuer {
     /// [`Self::accept`], on the operator's word that the fleet has no later root, although the issuer was restored.
     pub fn accept_unheard(&self, proposal: &Proposal) -> Result<Rotation> {
         self.put_in_force(proposal, true)
+    }
+
+    fn decide_now(&self, class: &ClassName, content: Content, urgent: bool, now: Timestamp) -> Result<Publication> {
+        self.decide(self.begin(class)?, &Decision { content, urgent, now }, &|_| ())
     }
 
     fn put_in_force(&self, proposal: &Proposal, unheard: bool) -> Result<Rotation> {

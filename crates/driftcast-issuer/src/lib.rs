@@ -36,6 +36,7 @@
 //! |---|---|
 //! | start a fleet, or add a machine | [`Issuer::init`], [`Issuer::join`], [`Issuer::move_to`] |
 //! | publish, roll back or retire | [`guard::check`], [`Issuer::begin`], [`Issuer::decide`] |
+//! | release in stages, or on a date | [`Issuer::stage`], [`Issuer::promote`], [`Issuer::halt`], [`Issuer::sign_due`] |
 //! | decide a class that needs several people | [`approval`] |
 //! | accept the outcome of a conflict | [`Issuer::settle`] |
 //! | change the keys | [`Issuer::propose`], [`Proposal::sign`], [`Issuer::accept`] |
@@ -74,14 +75,17 @@ pub use build::{Memory, layout};
 pub use clock::Moment;
 pub use error::IssuerError;
 pub use feed::{Feed, HEARTBEAT_PERIOD_US, Heard, RETRY_US, relay_config};
-pub use files::{Paths, STATE_FORMAT};
+pub use files::{Paths, ROLLOUT_STATE_FORMAT, STATE_FORMAT};
 pub use issuer::Issuer;
 pub use naming::DecisionName;
 pub use outbox::{Cursor, Export};
+pub use publish::rollout::RolloutRefusal;
+pub use publish::schedule::Due;
 pub use publish::{Content, Decision, Follows, Publication, Start, advice, guard};
 pub use replica::attestation::{LineKind, Note};
 pub use replica::ledger::Standing;
 pub use replica::line::Record;
+pub use replica::rollout_report::RolloutReport;
 pub use replica::shelf::KEPT_VERSIONS;
 pub use replica::status::{ClassReport, Conflict, Contender, Status};
 pub use replica::upkeep::Losses;

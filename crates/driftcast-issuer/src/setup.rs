@@ -108,7 +108,7 @@ pub(crate) fn init(
     if let Some(store) = machine.stores.shared() {
         // An init that was cut short leaves a state without a root, which the next one may use.
         if existing.is_none() {
-            store.swap(None, files::encode(&state))?;
+            store.swap(None, state.to_bytes())?;
         }
         if !read_state(store)?.is_some_and(|found| found.roots.is_empty()) {
             return Err(IssuerError::Exists(store.address().into()));
@@ -312,7 +312,7 @@ pub(crate) fn move_to(machine: &Machine, store: Arc<dyn Store>) -> Result<Machin
         .ok_or_else(|| IssuerError::Exists(store.address().into()))?;
     (known.mtu, known.generation) = (machine.mtu, known.generation + 1);
     machine.supply(&*store, &known, &State::default())?;
-    let bytes = files::encode(&known);
+    let bytes = known.to_bytes();
     if !store.swap(head.as_ref(), bytes.clone())? && store.head()?.is_none_or(|head| head.bytes != bytes) {
         return Err(IssuerError::Exists(store.address().into()));
     }
@@ -322,8 +322,8 @@ pub(crate) fn move_to(machine: &Machine, store: Arc<dyn Store>) -> Result<Machin
 
 /// All that a directory's log has was made on this machine, which a shared store's log will not show.
 fn note_authorship(machine: &Machine, ledger: &Ledger) -> Result<()> {
-    for (class, verdict) in ledger.classes.iter().filter(|_| machine.stores.remote.is_none()) {
-        verdict.own.iter().try_for_each(|(entry, _)| authorship::note(machine, class, &entry.mark))?;
+    for verdict in ledger.classes.values().filter(|_| machine.stores.remote.is_none()) {
+        verdict.own.iter().try_for_each(|(_, own)| authorship::note(machine, own))?;
     }
     Ok(())
 }

@@ -113,6 +113,7 @@ impl ReleaseProposal {
         let trust = Trust::from_roots(terms.roots.clone())?;
         let release = Unapproved::new(&terms.body, &trust, terms.mtu)?;
         require(release.repeats.is_none() && release.lineage.restates.is_none(), "it passes for an earlier decision")?;
+        require(release.rollout.is_none(), "it stages a second bundle, which approvers are not shown")?;
         require(terms.note.parse::<Note>().is_ok(), "its note is too long for the log")?;
         let carried = Carried(payloads.iter().map(|it| (sha256(&it.bytes), it.bytes.clone())).collect());
         let bundle = build::bundle_of(&release, &carried);

@@ -2,7 +2,6 @@
 
 pub mod layout;
 mod material;
-#[expect(dead_code, reason = "no command stages a release yet")]
 mod rollout;
 pub(crate) mod stage;
 
@@ -17,7 +16,6 @@ use driftcast_patch::{Base, Needs};
 use serde::{Deserialize, Serialize};
 
 use self::material::Material;
-#[expect(unused_imports, reason = "no command stages a release yet")]
 pub(crate) use self::rollout::build_rollout;
 use crate::Stage;
 

@@ -1,12 +1,14 @@
 //! Which versions each signer may use, and how the machines of a shared store divide them before an outage.
 
 use driftcast_format::Version;
+use driftcast_format::statement::STAGED_STEP;
 use serde::{Deserialize, Serialize};
 
 /// A machine that is cut off waits for its lane's next version, so each lane more would slow a revocation.
 const APART_LANES: u8 = 32;
 /// How many counters it takes for each lane to have one.
 const LANE_PERIOD: u64 = 2 * APART_LANES as u64;
+const _: () = assert!(STAGED_STEP.is_multiple_of(LANE_PERIOD), "a staged version must be in its signer's lane");
 
 /// The versions that a signer may use. Machines that cannot see each other's releases then choose different ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -13,6 +13,7 @@ mod lanes;
 mod mark;
 #[cfg(test)]
 mod model_check;
+mod staged;
 mod start;
 #[cfg(test)]
 mod tests;
@@ -28,6 +29,7 @@ pub use self::blind_spots::Sight;
 use self::graph::Graph;
 pub use self::lanes::{Lane, Lanes, MachineId};
 pub use self::mark::{Digest, Fingerprint, Mark, Source};
+pub use self::staged::Staged;
 pub use self::start::Arrivals;
 
 /// A replica drops the marks of older decisions, whose lines stay in the log. The gap that this leaves hides them.
@@ -51,6 +53,9 @@ pub struct History {
     /// The [`Lineage::urgent_issued`] of those releases whose statements are kept. It is read from them, and not stored.
     #[serde(skip)]
     pub urgent_dates: BTreeMap<Mark, Timestamp>,
+    /// The releases that have a rollout. They are stored beside the rest, where earlier programs pass them over.
+    #[serde(skip)]
+    pub staged: BTreeMap<Mark, Staged>,
 }
 
 /// What a class holds, and what is in conflict with that.
@@ -82,6 +87,9 @@ impl History {
         other.marks.iter().for_each(|(mark, source)| self.add(mark.clone(), *source));
         self.accepted.extend(&other.accepted);
         self.strays.extend(&other.strays);
+        for (general, staged) in &other.staged {
+            self.staged.entry(general.clone()).and_modify(|known| *known = *staged.max(known)).or_insert(*staged);
+        }
     }
 
     /// Those of `decisions` that only a gap would hide, once `other` is merged in.
@@ -135,6 +143,7 @@ impl History {
         let ids: BTreeSet<_> = self.marks.keys().map(Mark::id).collect();
         self.accepted.retain(|id| ids.contains(id));
         self.strays.retain(|id| ids.contains(id));
+        self.staged.retain(|general, _| self.marks.contains_key(general));
     }
 
     /// The releases that may yet be sent, built on or outranked, so that their statements and files are needed.
@@ -166,7 +175,8 @@ impl History {
 
     /// Whether nobody but a suspected thief has signed any of it, and nothing of that is live.
     pub fn is_empty_or_ended_by_stranger(&self) -> bool {
-        self.marks.values().all(|source| *source == Source::Stranger) && self.heads().into_iter().all(Mark::retires)
+        self.marks.values().all(|source| *source == Source::Stranger)
+            && self.heads().into_iter().all(|head| self.ends_class(head))
     }
 
     fn is_outranked(&self, mark: &Mark) -> bool {
@@ -181,13 +191,17 @@ impl History {
     }
 
     /// Of the trusted decisions that no other replaces, the winner has the latest urgent decision that the others lack.
-    /// If they include the same ones, it is the latest itself.
+    /// If they include the same ones, it is the latest itself, but never one that carries on a rollout which another has
+    /// ended.
     pub fn outcome(&self, trusts: Trusts<'_>) -> Outcome {
         let (graph, trusted) = (self.graph(), self.ids(|mark, _| trusts(mark)));
         let is_trusted = |id: &DecisionId| trusted.contains(id);
         let (mut heads, _) = graph.walk(is_trusted);
         if heads.len() > 1 {
-            heads.sort_by_cached_key(|head| (graph.urgent_decisions(head, is_trusted), head.issued, head.id()));
+            let all = heads.clone();
+            heads.sort_by_cached_key(|head| {
+                (graph.urgent_decisions(head, is_trusted), !self.revives(&graph, head, &all), head.issued, head.id())
+            });
         }
         let winner = heads.pop().and_then(|head| {
             let releases = self.marks.iter().filter(|(mark, _)| mark.id() == head.id() && trusts(mark));
@@ -196,8 +210,12 @@ impl History {
         let untrusted = graph.walk(|_| true).0.into_iter().filter(|head| !is_trusted(&head.id()));
         let losers = heads.into_iter().chain(untrusted).filter(|head| !self.accepted.contains(&head.id()));
         let obstructs = |mark: &&Mark| {
-            let is_repeat = |winner: &Mark| mark.id() == winner.id() && mark.rank.content == winner.rank.content;
-            winner.is_some_and(|(winner, _)| !is_repeat(winner) && !winner.may_follow(mark))
+            let is_repeat = |winner: &Mark| {
+                mark.id() == winner.id()
+                    && mark.rank.content == winner.rank.content
+                    && !self.is_other_rollout(mark, winner)
+            };
+            winner.is_some_and(|(winner, _)| !is_repeat(winner) && !self.is_taken_after(winner, mark))
         };
         Outcome {
             losers: losers.cloned().collect(),
@@ -233,9 +251,11 @@ impl History {
         let Outcome { winner: Some((winner, Source::Log)), mut obstacles, .. } = self.outcome(trusts) else {
             return None;
         };
-        let version = Version(self.marks.keys().next_back()?.rank.version.0.checked_add(1)?).max(lowest);
+        let last = self.marks.keys().next_back()?.rank.version;
+        let top = self.staged_marks().map(|staged| staged.rank.version).fold(last, Ord::max);
+        let version = Version(top.0.checked_add(1)?).max(lowest);
         let mut mark = Mark { rank: Rank { version, ..winner.rank }, ..winner.clone() };
-        obstacles.retain(|obstacle| trusts(obstacle) && !mark.may_follow(obstacle));
+        obstacles.retain(|obstacle| trusts(obstacle) && !self.is_taken_after(&mark, obstacle));
         if !obstacles.is_empty() {
             // A mark without a statement may be made up, so it neither raises the release nor is named in it.
             let (rivals, unsigned): (Vec<_>, Vec<_>) = obstacles.iter().partition(|it| signed.marks.contains_key(it));
@@ -249,7 +269,9 @@ impl History {
             if !has_won || unsigned.iter().any(may_be_heir) || is_outbidding {
                 return None;
             }
-            mark.rank.decision = Version(highest.rank.decision.max(winner.rank.decision).0 + 1);
+            let rivals: Vec<_> = rivals.into_iter().flat_map(|rival| self.floors(rival)).collect();
+            let decisions = rivals.iter().map(|rival| rival.rank.decision);
+            mark.rank.decision = Version(decisions.fold(winner.rank.decision, Ord::max).0 + 1);
             mark.rank.urgent = rivals.iter().map(|rival| rival.rank.urgent).fold(winner.rank.urgent, Ord::max);
             mark.lineage.restates = Some((winner.id().version, winner.urgent()));
             // The holders of a rival that passes for an heir take the winner only if it names that rival.
@@ -257,7 +279,7 @@ impl History {
             let ids: BTreeSet<_> = passing.map(|rival| rival.id()).collect();
             mark.lineage.replaces.iter_mut().for_each(|named| named.extend(&ids));
         }
-        let is_taken = obstacles.iter().all(|obstacle| mark.may_follow(obstacle));
+        let is_taken = obstacles.iter().all(|obstacle| self.is_taken_after(&mark, obstacle));
         (is_taken && version.epoch() == lowest.epoch()).then_some(mark)
     }
 

@@ -23,13 +23,16 @@ impl History {
         // A release that was signed again has the date of its decision, which may be long before it was signed.
         let signed = if last.id().version == last.rank.version { last.issued.0 } else { counter };
         let next = counter + (now.0.saturating_sub(signed) / SLOWDOWN).max(1);
-        (counter < Version::MAX_COUNTER).then(|| Version::new(epoch, next.max(now.0)))
+        let staged = self.staged_marks().map(|staged| staged.rank.version).filter(|staged| staged.epoch() == epoch);
+        let top = staged.map(Version::counter).fold(counter, u64::max);
+        (top < Version::MAX_COUNTER).then(|| Version::new(epoch, next.max(top + 1).max(now.0)))
     }
 
     /// A position past every one that a device may hold, for a log that cannot be continued. `blind` is the new
     /// version, if there may be releases that the history lacks.
     pub fn restart_position(&self, blind: Option<Version>) -> u64 {
-        let positions = self.marks.keys().map(|mark| mark.position);
+        let positions =
+            self.marks.keys().map(|mark| mark.position).chain(self.staged_marks().map(|mark| mark.position));
         let past_known =
             positions.filter(|position| *position < MAX_BELIEVED_POSITION).max().map_or(0, |last| last + 1);
         past_known.max(blind.map_or(0, |version| version.counter() * BLIND_BYTES_PER_TICK))

@@ -3,15 +3,18 @@
 pub mod advice;
 pub mod guard;
 pub(crate) mod panels;
+pub(crate) mod rollout;
 mod routine;
+pub(crate) mod schedule;
 
-use driftcast_format::statement::{Lineage, PublicKey, Release, ReleaseBody, Trust};
+use driftcast_format::statement::{Audience, Lineage, PublicKey, Release, ReleaseBody, Rollout, RolloutTerms, Trust};
 use driftcast_format::{Bytes, ClassName, MAX_BUNDLE_BYTES, MAX_CLASSES, Timestamp, Version, sha256};
 
+use self::rollout::{RolloutRefusal, Step};
 use crate::build::stage::Stage;
 use crate::build::{self, Built, Site};
 use crate::clock::Moment;
-use crate::history::{Digest, Mark, Sight, Source};
+use crate::history::{Digest, History, Mark, Sight, Source};
 use crate::keys::Key;
 use crate::naming::DecisionName;
 use crate::replica::arrivals::{self, Evidence};
@@ -20,10 +23,12 @@ use crate::replica::attester::Attester;
 use crate::replica::ledger::{self, Ledger};
 use crate::replica::line::Record;
 use crate::replica::machine::Machine;
+use crate::replica::rollout_report::RolloutReport;
 use crate::replica::shelf::Shelf;
 use crate::replica::state::{Entry, Files};
 use crate::replica::status::{self, Conflict};
 use crate::replica::{authorship, awareness, signing, upkeep, void};
+use crate::roots::revocation;
 use crate::{IssuerError, MAX_NAMES, Result};
 
 /// What a class held when a publication was asked for. The publication replaces that, and nothing later.
@@ -35,6 +40,8 @@ pub struct Start {
     store_time: Option<Timestamp>,
     is_blind: bool,
     may_have_leapt: bool,
+    /// Whether a schedule's date asks for the publication, and no operator.
+    is_for_date: bool,
 }
 
 impl Start {
@@ -64,12 +71,22 @@ pub enum Content {
     Nothing,
     /// As [`Self::Nothing`], and devices give Open Policy Agent this empty bundle, which is signed for it.
     EmptyForOpa(Bytes),
+    /// These bytes on these terms, and otherwise what the class holds already. A new class holds nothing.
+    Staged(Bytes, RolloutTerms),
+    /// The staged bundle, for these devices too. Its date stays.
+    Promotion(Audience),
+    /// What the devices outside the rollout run, for everyone.
+    General,
 }
 
 impl Content {
     /// What the log calls a decision for it.
     pub fn kind(&self) -> LineKind {
-        if matches!(self, Self::Earlier(_) | Self::Named(_)) { LineKind::Rollback } else { LineKind::Publication }
+        if matches!(self, Self::Earlier(_) | Self::Named(_) | Self::General) {
+            LineKind::Rollback
+        } else {
+            LineKind::Publication
+        }
     }
 }
 
@@ -93,6 +110,10 @@ pub struct Publication {
     pub record: Record,
     /// What the issuer knew of the version before.
     pub follows: Follows,
+    /// Whether it was signed now. If not, the class's release was already what the decision asked for.
+    pub is_new: bool,
+    /// The rollout that it replaces, also by widening or promoting it.
+    pub ends: Option<RolloutReport>,
     /// Why the stores could not be tidied afterwards. The release stands all the same.
     pub trouble: Option<String>,
 }
@@ -129,6 +150,9 @@ struct Basis {
     lineage: Lineage,
     follows: Follows,
     opa: guard::opa::Past,
+    /// Set if the decision's bundle is to be staged.
+    terms: Option<RolloutTerms>,
+    ends: Option<RolloutReport>,
 }
 
 /// A release that waits for its commit, with its files saved.
@@ -146,7 +170,14 @@ pub(crate) fn begin(machine: &Machine, class: &ClassName, began: Moment) -> Resu
     let (is_blind, ledger) = (state.restores.may_lack_release(class), machine.verify(state)?);
     let (ledger, _) = admit_now(machine, ledger, class)?;
     let may_have_leapt = is_blind && may_have_leapt(&ledger, class);
-    Ok(Start { class: class.clone(), evidence, store_time: machine.store_time(), is_blind, may_have_leapt })
+    Ok(Start {
+        class: class.clone(),
+        evidence,
+        store_time: machine.store_time(),
+        is_blind,
+        may_have_leapt,
+        is_for_date: false,
+    })
 }
 
 /// Only the program of format 2 signed statements of that format with no lineage.
@@ -172,7 +203,7 @@ pub(crate) fn decide(
     // A slow clock would give the next version again after the store was restored.
     let past = machine.surely_past(now);
     let seen = start.evidence.seen(machine, decision.urgent)?;
-    let mut attester = Attester::new(machine, decision.urgent);
+    let (mut attester, mut is_authored) = (Attester::new(machine, decision.urgent), false);
     let publication = machine.transact_with_spare(|state| {
         if let Some(Draft { publication, .. }) = &draft
             && state.history(class).marks.contains_key(&Mark::from(&*publication.release))
@@ -180,24 +211,21 @@ pub(crate) fn decide(
             return Ok(publication.clone());
         }
         let ledger = machine.verify(state.clone())?;
-        let history = if decision.urgent { &void::history_without(&ledger, class) } else { state.history(class) };
-        if history.unseen(&seen, decision.urgent).is_some() {
-            // A decision for the same bundle is not undone. It may be this command's own, from a run that was killed.
-            let (digest, mut others) = (digest(machine, &ledger, class, &decision.content), history.clone());
-            // Nor is one by which a revocation of keys only makes an earlier one again, with its bundle and its date.
-            let is_made_again = |mark: &Mark| {
-                let mut earlier = history.marks.keys().filter(|it| it.rank.version.epoch() < mark.id().version.epoch());
-                state.revocations.contains(&mark.id().version.epoch())
-                    && earlier.any(|it| (it.rank.content, it.issued) == (mark.rank.content, mark.issued))
-            };
-            others.marks.retain(|mark, _| Some(mark.rank.content) != digest && !is_made_again(mark));
-            if let Some(unseen) = others.unseen(&seen, decision.urgent) {
-                return Err(IssuerError::Superseded { class: class.clone(), by: unseen.id().version });
-            }
+        if let Some(standing) = standing(machine, &ledger, class, decision, surely_come(now, past)) {
+            return Ok(standing);
         }
+        if start.is_for_date {
+            schedule::check(machine, &ledger, class, surely_come(now, past))?;
+        } else {
+            refuse_superseded(machine, &ledger, class, decision, &seen)?;
+        }
+        rollout::refuse_panel(&ledger, class, &decision.content).map_err(refused(class))?;
         let signer = admit(machine, &ledger, class)?;
         let key = signing::release_key(machine, ledger.trust.root(), class)?;
         let basis = basis(machine, &ledger, class, signer, decision, now, past)?;
+        // A bundle that is taken over from the store may be a thief's, whoever signs it next.
+        let takes_over = basis.terms.is_some() || matches!(decision.content, Content::Promotion(_) | Content::General);
+        is_authored = !takes_over || ledger.own(class).is_none_or(|(_, own)| authorship::is_made_here(machine, own));
         let Draft { publication, files, .. } = match draft.take().filter(|draft| draft.basis == basis) {
             Some(same) => draft.insert(same),
             None => draft.insert(sign_draft(machine, class, basis, &decision.content, &key, progress)?),
@@ -219,22 +247,89 @@ pub(crate) fn decide(
         // Its writer may not have dated the other decision, and this command must work when it is run again.
         let _ = machine.ledger().and_then(|_| arrivals::conclude(machine, std::slice::from_ref(class), || Ok(())));
     }
-    Ok(tidied(machine, publication?))
+    let publication = publication?;
+    let is_authored = is_authored && publication.is_new;
+    Ok(tidied(machine, publication, is_authored))
 }
 
-fn tidied(machine: &Machine, publication: Publication) -> Publication {
+/// Fails if the class has a decision that `decision` must not replace, since its operator had only `seen` others.
+fn refuse_superseded(
+    machine: &Machine,
+    ledger: &Ledger,
+    class: &ClassName,
+    decision: &Decision,
+    seen: &History,
+) -> Result<()> {
+    let state = &ledger.state;
+    let history = if decision.urgent { &void::history_without(ledger, class) } else { state.history(class) };
+    if history.unseen(seen, decision.urgent).is_some() {
+        // A decision for the same bundle is not undone. It may be this command's own, from a run that was killed.
+        let (digest, mut others) = (digest(machine, ledger, class, &decision.content), history.clone());
+        // Nor is one by which a revocation of keys only makes an earlier one again, with its bundle and its date.
+        let is_made_again = |mark: &Mark| {
+            let mut earlier = history.marks.keys().filter(|it| it.rank.version.epoch() < mark.id().version.epoch());
+            state.revocations.contains(&mark.id().version.epoch())
+                && earlier.any(|it| (it.rank.content, it.issued) == (mark.rank.content, mark.issued))
+        };
+        others.marks.retain(|mark, _| Some(mark.rank.content) != digest && !is_made_again(mark));
+        if let Some(unseen) = others.unseen(seen, decision.urgent) {
+            return Err(IssuerError::Superseded { class: class.clone(), by: unseen.id().version });
+        }
+    }
+    Ok(())
+}
+
+/// The class's own release, if `decision` asks for just that, and nothing would stand in the way of signing it anew.
+fn standing(
+    machine: &Machine,
+    ledger: &Ledger,
+    class: &ClassName,
+    decision: &Decision,
+    surely_come: Timestamp,
+) -> Option<Publication> {
+    rollout::step(machine, ledger, class, decision, surely_come)
+        .ok()
+        .filter(|step| matches!(step, Step::Standing(_)))?;
+    // Publishing a bundle again is the way to put back its files.
+    let (entry, release) = ledger.offered(class)?.clone();
+    release
+        .staged()
+        .into_iter()
+        .chain([&release])
+        .all(|it| revocation::has_payloads(machine, &entry, it))
+        .then_some(())?;
+    let key = ledger.trust.signer_of(&release)?.key;
+    routine::check(machine, ledger, class, key, &decision.content).ok()?;
+    let logged = ledger.state.log.recent().find(|record| record.describes(&release)).cloned();
+    let record = logged.unwrap_or_else(|| Record::new(&release, Some(0), key, None));
+    Some(Publication { release, record, follows: Follows::Own, is_new: false, ends: None, trouble: None })
+}
+
+/// The latest time that has come both by this machine's clock and by a shared store's, for which `past` has.
+fn surely_come(now: Timestamp, past: Option<Timestamp>) -> Timestamp {
+    past.map_or(now, |past| past.min(now))
+}
+
+fn refused(class: &ClassName) -> impl Fn(RolloutRefusal) -> IssuerError {
+    |refusal| IssuerError::Rollout(class.clone(), refusal)
+}
+
+fn tidied(machine: &Machine, publication: Publication, is_authored: bool) -> Publication {
     let class = &publication.release.class;
     let tidy = || {
-        if machine.stores.remote.is_some() {
-            authorship::note(machine, class, &Mark::from(&*publication.release))?;
+        if machine.stores.remote.is_some() && is_authored {
+            authorship::note(machine, &publication.release)?;
         }
         arrivals::conclude(machine, std::slice::from_ref(class), || upkeep::tidy(machine, class))
     };
     Publication { trouble: tidy().err().map(|error| error.to_string()), ..publication }
 }
 
-/// `None` if the content is an earlier bundle that cannot be had.
+/// `None` if the content is an earlier bundle that cannot be had, or a promotion, whose bundle depends on who came first.
 fn digest(machine: &Machine, ledger: &Ledger, class: &ClassName, content: &Content) -> Option<Digest> {
+    if matches!(content, Content::Promotion(_)) {
+        return None;
+    }
     let shelf = Shelf::open(&machine.stores, &ledger.trust, class, ledger.own(class).map(|(entry, _)| entry)).ok()?;
     let (bundle, retires) = resolve(machine, &shelf, content).ok()?;
     Some((*sha256(&bundle).first_chunk()?, retires))
@@ -242,11 +337,18 @@ fn digest(machine: &Machine, ledger: &Ledger, class: &ClassName, content: &Conte
 
 /// The bundle that a release of `content` has, and whether it retires the class.
 fn resolve(machine: &Machine, shelf: &Shelf<'_>, content: &Content) -> Result<(Bytes, bool)> {
+    let present = shelf.releases.first();
+    let kept = |release: Option<&Release>, which| {
+        let bundle = release.and_then(|release| build::bundle_of(release, shelf));
+        shelf.check().and(bundle.ok_or(RolloutRefusal::Lost(which)).map_err(refused(shelf.class)))
+    };
     Ok(match content {
-        Content::Bundle(bundle) => (check_size(bundle).map(|()| bundle.clone())?, false),
+        Content::Promotion(_) => (kept(present.and_then(Release::staged), "staged")?, false),
+        Content::General if present.is_some_and(|present| !present.retires) => (kept(present, "general")?, false),
+        Content::Bundle(bundle) | Content::Staged(bundle, _) => (check_size(bundle).map(|()| bundle.clone())?, false),
         Content::Earlier(version) => (earlier_bundle(machine, shelf, &(*version).into())?, false),
         Content::Named(name) => (earlier_bundle(machine, shelf, name)?, false),
-        Content::Nothing | Content::EmptyForOpa(_) => (Bytes::new(), true),
+        Content::Nothing | Content::EmptyForOpa(_) | Content::General => (Bytes::new(), true),
     })
 }
 
@@ -257,6 +359,9 @@ pub(crate) fn rehearse(
     progress: &dyn Fn(Stage),
 ) -> Result<Record> {
     let (ledger, signer) = admit_now(machine, machine.read()?, class)?;
+    if let Some(standing) = standing(machine, &ledger, class, decision, decision.now) {
+        return Ok(standing.record);
+    }
     let basis = basis(machine, &ledger, class, signer, decision, decision.now, None)?;
     let shelf = Shelf::open(&machine.stores, &basis.trust, class, basis.entry.as_ref())?;
     let (body, _, built) = build(machine, &basis, &shelf, &decision.content, progress)?;
@@ -328,8 +433,8 @@ fn admit(machine: &Machine, ledger: &Ledger, class: &ClassName) -> Result<Public
     let in_use = ledger.classes.iter().filter(|(known, verdict)| {
         *known != class && (verdict.newest.0.rank.version.epoch() == ledger.trust.epoch() || verdict.own.is_some())
     });
-    let others = || in_use.clone().map(|(known, verdict)| (known, verdict.newest.0.retires()));
-    if ledger.classes.get(class).is_none_or(|verdict| verdict.newest.0.retires()) {
+    let others = || in_use.clone().map(|(known, _)| (known, ledger.is_ended(known)));
+    if ledger.is_ended(class) {
         if others().filter(|(_, is_retired)| !is_retired).count() >= MAX_CLASSES {
             return Err(IssuerError::TooManyClasses(class.clone()));
         }
@@ -358,6 +463,11 @@ fn basis(
     if !is_urgent {
         routine::check(machine, ledger, class, key, &decision.content)?;
     }
+    rollout::refuse_panel(ledger, class, &decision.content).map_err(refused(class))?;
+    let terms = match rollout::step(machine, ledger, class, decision, surely_come(now, past)).map_err(refused(class))? {
+        Step::Staged(terms) | Step::Standing(Some(terms)) => Some(terms),
+        Step::Plain | Step::Standing(None) => None,
+    };
     let (history, restores, own) = (ledger.state.history(class), &ledger.state.restores, ledger.own(class));
     let (epoch, lane) = (ledger.trust.epoch(), machine.lane(&ledger.state));
     let least = Version::new(epoch, past.unwrap_or(now).0);
@@ -368,13 +478,12 @@ fn basis(
         newest.is_some_and(|(_, source)| *source == Source::Log)
             && (ledger.trust.upholds(own) || !ledger.may_be_superseded(class, own))
     };
-    let mut roots = (1..=ledger.trust.epoch()).filter_map(|epoch| ledger.trust.root_at(epoch).ok());
-    let was_delegated = roots.any(|root| ledger::is_delegated(root, class));
-    let is_new = newest.is_none()
-        && !ledger.state.suspicions.may_be_leftover(class)
-        && restores.found.is_empty()
-        && !machine.stores.is_cut_off
-        && !was_delegated;
+    let may_exist = may_exist(ledger, class);
+    let is_new = !may_exist && restores.found.is_empty() && !machine.stores.is_cut_off;
+    // A revocation of keys drops a rollout from the shelf, and devices may still have its steps.
+    let hides_steps = |(entry, own): &(Entry, Release)| {
+        own.rollout.is_none() && history.staged_marks().any(|staged| staged.position > entry.mark.position)
+    };
     let is_certain = is_new || (own.is_some_and(is_last) && !restores.may_lack_release(class));
     // A delegate that takes a class over may know nothing of the urgent version that devices may be keeping.
     let is_handed_over = history.last_logged().is_none() && ledger::is_delegated(ledger.trust.root(), class);
@@ -406,19 +515,27 @@ fn basis(
         entry: own.map(|(entry, _)| entry.clone()),
         rivals: ledger.state.stocked(class).filter(|entry| own.is_none_or(|(own, _)| own != *entry)).cloned().collect(),
         restart_position: history.restart_position((!is_certain).then_some(version)),
-        continues_log: own.is_some_and(|own| is_last(own) && !own.1.retires),
-        leaves_gap: !is_certain,
-        may_exist: newest.is_some()
-            || restores.may_lack_release(class)
-            || was_delegated
-            || ledger.state.suspicions.may_be_leftover(class),
+        continues_log: own.is_some_and(|own| is_last(own) && !history.ends_class(&own.0.mark)),
+        leaves_gap: !is_certain || own.is_some_and(hides_steps),
+        may_exist,
         version,
         issued: now,
         urgent,
         lineage,
         opa: guard::opa::Past::of(ledger, class),
         follows: follows(ledger, class),
+        terms,
+        ends: status::rollout(ledger, class),
     })
+}
+
+/// Whether some device may have a release of the class.
+fn may_exist(ledger: &Ledger, class: &ClassName) -> bool {
+    let mut roots = (1..=ledger.trust.epoch()).filter_map(|epoch| ledger.trust.root_at(epoch).ok());
+    ledger.classes.contains_key(class)
+        || ledger.state.restores.may_lack_release(class)
+        || roots.any(|root| ledger::is_delegated(root, class))
+        || ledger.state.suspicions.may_be_leftover(class)
 }
 
 fn follows(ledger: &Ledger, class: &ClassName) -> Follows {
@@ -439,12 +556,19 @@ fn sign_draft(
     progress: &dyn Fn(Stage),
 ) -> Result<Draft> {
     let shelf = Shelf::open(&machine.stores, &basis.trust, class, basis.entry.as_ref())?;
-    let (body, bundle, built) = build(machine, &basis, &shelf, content, progress)?;
+    let (body, bundles, built) = build(machine, &basis, &shelf, content, progress)?;
     progress(Stage::Signing);
     let release = signing::sign(machine, &body, &basis.trust, key)?;
     let shelf = shelf.with_all_of(&basis.trust, &basis.rivals)?;
-    let (files, record) = (shelf.add(&body, &[bundle], &built.added)?, record(machine, &body, &built, key.public()));
-    let publication = Publication { release, record, follows: basis.follows.clone(), trouble: None };
+    let (files, record) = (shelf.add(&body, &bundles, &built.added)?, record(machine, &body, &built, key.public()));
+    let publication = Publication {
+        release,
+        record,
+        follows: basis.follows.clone(),
+        is_new: true,
+        ends: basis.ends.clone(),
+        trouble: None,
+    };
     Ok(Draft { publication, basis, files })
 }
 
@@ -452,17 +576,18 @@ fn record(machine: &Machine, body: &ReleaseBody, built: &Built, key: PublicKey) 
     Record { memory: Some(built.memory), ..Record::new(body, built.patch_bytes, key, machine.name.as_deref()) }
 }
 
+/// The release, and its bundles. With a rollout, the costs are the staged bundle's, and the added payloads are of both.
 fn build(
     machine: &Machine,
     basis: &Basis,
     shelf: &Shelf<'_>,
     content: &Content,
     progress: &dyn Fn(Stage),
-) -> Result<(ReleaseBody, Bytes, Built)> {
+) -> Result<(ReleaseBody, Vec<Bytes>, Built)> {
     let class = shelf.class;
     let has_class = match content {
-        Content::Bundle(_) => true,
-        Content::Earlier(_) | Content::Named(_) => basis.entry.is_some(),
+        Content::Bundle(_) | Content::Staged(..) => true,
+        Content::Earlier(_) | Content::Named(_) | Content::Promotion(_) | Content::General => basis.entry.is_some(),
         Content::Nothing | Content::EmptyForOpa(_) => basis.may_exist,
     };
     if !has_class {
@@ -471,30 +596,47 @@ fn build(
     let (bundle, retires) = resolve(machine, shelf, content)?;
     let local = machine.stores.without_shared();
     let local = Shelf::open(&local, &basis.trust, class, basis.entry.as_ref());
-    let opa = basis.opa.check([shelf, local.as_ref().unwrap_or(shelf)], content, &bundle)?;
+    let content = if retires && matches!(content, Content::General) { &Content::Nothing } else { content };
+    let mut opa = basis.opa.check([shelf, local.as_ref().unwrap_or(shelf)], content, &bundle)?;
     // The shelf also keeps an older revocation, whose checkpoint devices may have dropped.
     let recent = &shelf.releases[..shelf.releases.len().min(crate::KEPT_VERSIONS)];
     let recent = if basis.continues_log && !retires { recent } else { &[] };
     let Basis { restart_position, leaves_gap, .. } = *basis;
     let site = Site { recent, restart_position, leaves_gap, shelf, mtu: machine.mtu, now: basis.issued };
-    let built = build::build(&site, &bundle, progress);
-    shelf.check()?;
-    let built = built.ok_or_else(|| IssuerError::DoesNotRebuild(class.clone()))?;
-    let body = ReleaseBody {
+    let does_not_rebuild = || IssuerError::DoesNotRebuild(class.clone());
+    let Some(terms) = basis.terms.clone() else {
+        let built = build::build(&site, &bundle, progress);
+        let built = shelf.check().and(built.ok_or_else(does_not_rebuild))?;
+        return Ok((ReleaseBody { opa, ..body(basis, class, &bundle, retires, &built) }, vec![bundle], built));
+    };
+    let (general, retires) = resolve(machine, shelf, &Content::General)?;
+    let both = build::build_rollout(&site, &general, &bundle, progress);
+    let [own, mut built] = shelf.check().and(both.ok_or_else(does_not_rebuild))?;
+    if let Some((opa, present)) = opa.as_mut().zip(shelf.releases.first().and_then(|it| it.opa.as_ref())) {
+        opa.empty_bundle.clone_from(&present.empty_bundle);
+    }
+    let rollout =
+        Rollout { terms, len: bundle.len() as u64, sha256: sha256(&bundle), delivery: built.delivery.clone() };
+    let body = ReleaseBody { opa, rollout: Some(rollout.into()), ..body(basis, class, &general, retires, &own) };
+    built.added.extend(own.added);
+    Ok((body, vec![general, bundle], built))
+}
+
+fn body(basis: &Basis, class: &ClassName, bundle: &Bytes, retires: bool, built: &Built) -> ReleaseBody {
+    ReleaseBody {
         class: class.clone(),
         version: basis.version,
         urgent: basis.urgent,
         issued: basis.issued,
         len: bundle.len() as u64,
-        sha256: sha256(&bundle),
+        sha256: sha256(bundle),
         repeats: None,
         retires,
         lineage: basis.lineage.clone(),
-        opa,
+        opa: None,
         rollout: None,
         delivery: built.delivery.clone(),
-    };
-    Ok((body, bundle, built))
+    }
 }
 
 pub(crate) fn check_size(bundle: &Bytes) -> Result<()> {

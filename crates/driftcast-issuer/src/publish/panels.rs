@@ -16,7 +16,7 @@ use crate::replica::line::Record;
 use crate::replica::machine::Machine;
 use crate::replica::shelf::{Shelf, payload_names};
 use crate::replica::state::{Entry, signed_roots};
-use crate::replica::{signing, void};
+use crate::replica::{signing, status, void};
 use crate::stamp::stamp;
 use crate::{IssuerError, Result};
 
@@ -89,7 +89,14 @@ pub(crate) fn submit(
         let ledger = machine.verify(state.clone())?;
         let (release, record, follows) = (release.clone(), record.clone(), super::follows(&ledger, class));
         let is_retry = made.is_some();
-        let publication = made.get_or_insert(Publication { release, record, follows, trouble: None });
+        let publication = made.get_or_insert(Publication {
+            release,
+            record,
+            follows,
+            is_new: true,
+            ends: status::rollout(&ledger, class),
+            trouble: None,
+        });
         if state.history(class).marks.get(&mark) == Some(&Source::Log) {
             // An earlier command's release is reported as published only while devices would still get it.
             let stands = |winner: &Release| winner.place().id() == mark.id() && ledger.trust.upholds(winner);
@@ -111,7 +118,7 @@ pub(crate) fn submit(
         state.restores.note_publication(class);
         Ok(publication.clone())
     })?;
-    Ok(super::tidied(machine, publication))
+    Ok(super::tidied(machine, publication, true))
 }
 
 /// A rotation that keeps the panel does not make a proposal stale, and nor does whatever a revoked key goes on signing.
@@ -125,7 +132,7 @@ fn check(machine: &Machine, ledger: &Ledger, proposal: &ReleaseProposal, release
         return stale("a new root has changed its panel or raised the proof of work. Propose it again");
     }
     let is_replaced = |history: &History| {
-        history.is_replaced_by(&mark) && history.marks.keys().all(|earlier| mark.may_follow(earlier))
+        history.is_replaced_by(&mark) && history.marks.keys().all(|earlier| history.is_taken_after(&mark, earlier))
     };
     if !is_replaced(ledger.state.history(class)) && !is_replaced(&void::history_without(ledger, class)) {
         return stale("it would undo a decision that was made since it was proposed. Propose it again");

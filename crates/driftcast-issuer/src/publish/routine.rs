@@ -61,7 +61,9 @@ fn repeats_what_was_heard(ledger: &Ledger, class: &ClassName, content: &Content)
     let is_kept = |winner: &Release| match content {
         Content::Bundle(bundle) => !winner.retires && winner.sha256 == sha256(bundle),
         Content::Nothing | Content::EmptyForOpa(_) => winner.retires,
-        Content::Earlier(_) | Content::Named(_) => false,
+        Content::Earlier(_) | Content::Named(_) | Content::Staged(..) | Content::Promotion(_) | Content::General => {
+            false
+        }
     };
     ledger.state.history(class).last_logged().is_none()
         && ledger.standing(class) != Standing::Overtaken

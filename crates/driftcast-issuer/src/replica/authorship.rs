@@ -4,12 +4,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use driftcast_format::ClassName;
-use driftcast_format::statement::{RootBody, Trust};
+use driftcast_format::statement::{Release, RootBody, Trust};
 use driftcast_store::Access;
 use serde::{Deserialize, Serialize};
 
 use super::machine::Machine;
-use crate::history::{Fingerprint, Mark};
+use super::rollout_report::whole_digest;
+use crate::history::Fingerprint;
 use crate::{Result, files};
 
 #[derive(Default, Serialize, Deserialize)]
@@ -26,8 +27,12 @@ fn read(machine: &Machine) -> Authored {
     files::read_json(&*machine.disk, &machine.paths.authored(), "a list of decisions").unwrap_or_default()
 }
 
-pub(crate) fn note(machine: &Machine, class: &ClassName, mark: &Mark) -> Result<()> {
-    change(machine, |authored| _ = authored.decisions.insert(class.clone(), mark.fingerprint()))
+pub(crate) fn note(machine: &Machine, release: &Release) -> Result<()> {
+    change(machine, |authored| _ = authored.decisions.insert(release.class.clone(), fingerprint(release)))
+}
+
+fn fingerprint(release: &Release) -> Fingerprint {
+    (release.place().id().version, whole_digest(release))
 }
 
 /// Notes that a root is no revocation.
@@ -47,12 +52,12 @@ fn change(machine: &Machine, change: impl FnOnce(&mut Authored)) -> Result<()> {
 }
 
 /// Only this machine writes to a log that is in its directory.
-pub(crate) fn is_made_here(machine: &Machine, class: &ClassName, mark: &Mark) -> bool {
-    machine.stores.remote.is_none() || read(machine).decisions.get(class) == Some(&mark.fingerprint())
+pub(crate) fn is_made_here(machine: &Machine, release: &Release) -> bool {
+    machine.stores.remote.is_none() || read(machine).decisions.get(&release.class) == Some(&fingerprint(release))
 }
 
 /// Whether this machine knows, without the store's word, that a decision is not one of a revoked key's thief.
-pub(crate) fn may_carry(machine: &Machine, trust: &Trust, class: &ClassName, mark: &Mark) -> bool {
+pub(crate) fn may_carry(machine: &Machine, trust: &Trust, release: &Release) -> bool {
     let is_rotation = |epoch| trust.root_at(epoch).is_ok_and(|root| read(machine).rotations.contains(&name(root)));
-    is_made_here(machine, class, mark) || (mark.rank.version.epoch()..trust.epoch()).all(|ended| is_rotation(ended + 1))
+    is_made_here(machine, release) || (release.version.epoch()..trust.epoch()).all(|ended| is_rotation(ended + 1))
 }

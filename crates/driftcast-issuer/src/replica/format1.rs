@@ -73,6 +73,7 @@ impl From<Line> for Record {
             memory: None,
             key: None,
             machine: None,
+            rollout: None,
         }
     }
 }

@@ -37,7 +37,7 @@ pub(crate) fn learn_from_fleet(
                 && !Ledger::new(state.clone(), trust.clone()).classes.contains_key(&release.class)
         };
         if !is_upheld && is_revoked && (history.is_empty_or_ended_by_stranger() || is_spent()) {
-            if !release.retires {
+            if !release.retires || release.rollout.is_some() {
                 state.suspicions.note_leftover(&release.class);
             }
             continue;
@@ -55,6 +55,9 @@ pub(crate) fn learn_from_fleet(
         }
         let known = history.marks.get(&mark).copied();
         if matches!(known, Some(Source::Log | Source::Forgotten)) {
+            if known == Some(Source::Log) && is_upheld && may_have_other_rollout(state, release, &mark) {
+                has_raised |= trust.signer_of(release).is_some_and(|key| state.suspicions.raise(release, key.key));
+            }
             continue;
         }
         let is_news = !history.knows(&mark);
@@ -91,6 +94,12 @@ pub(crate) fn learn_from_fleet(
         suspicion::review(state, &machine.trust_of(state)?, &machine.stores);
     }
     Ok(())
+}
+
+/// A mark says nothing of a rollout, so unless the state has the very statement, only the log can vouch for one.
+fn may_have_other_rollout(state: &State, release: &Release, mark: &Mark) -> bool {
+    let entry = state.classes.get(&release.class).and_then(|class| class.entry(mark));
+    release.rollout.is_some() && entry.is_none_or(|entry| entry.release.0 != *release.statement())
 }
 
 /// Takes in that the heartbeats of an `epoch` come from a shared store. Only a restore explains why an issuer does not

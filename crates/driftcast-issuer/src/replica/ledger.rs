@@ -112,6 +112,16 @@ impl Ledger {
         self.own(class).filter(|(entry, _)| entry.mark == *winner)
     }
 
+    /// The [offered](Self::offered) release, if devices with the newest root take it.
+    pub fn in_force(&self, class: &ClassName) -> Option<&Release> {
+        self.offered(class).map(|(_, own)| own).filter(|own| self.trust.upholds(own))
+    }
+
+    /// Whether the class has no bundle, not even a staged one.
+    pub fn is_ended(&self, class: &ClassName) -> bool {
+        self.classes.get(class).is_none_or(|verdict| self.state.history(class).ends_class(&verdict.newest.0))
+    }
+
     /// What is [offered](Self::offered) of each class.
     pub fn offers(&self) -> impl Iterator<Item = (&ClassName, &(Entry, Release))> {
         self.classes.keys().filter_map(|class| Some((class, self.offered(class)?)))
@@ -159,7 +169,7 @@ impl Ledger {
             (Some(Source::Colleague), _) if !self.is_silenced(class) => Standing::Delegated,
             (Some(Source::Log), Some((_, own))) if !self.trust.upholds(own) => Standing::Retired,
             (Some(Source::Log), Some(_)) if self.state.restores.may_lack_release(class) => Standing::Unknown,
-            (Some(Source::Log), Some((_, own))) if own.retires => Standing::Ended,
+            (Some(Source::Log), Some((_, own))) if own.retires && own.rollout.is_none() => Standing::Ended,
             (Some(Source::Log), Some(_)) => Standing::Current,
             _ => Standing::Behind,
         }

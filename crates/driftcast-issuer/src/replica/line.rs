@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::attestation::{Attestation, Hex, LineHash, LineKind};
 use super::packed;
+use super::rollout_report::RolloutReport;
 use crate::build::Memory;
 use crate::history::{Digest, Mark};
 
@@ -45,6 +46,9 @@ pub struct Record {
     pub key: Option<String>,
     /// The machine that signed it, as given to [`crate::Issuer::on_machine`]. It is that machine's own word.
     pub machine: Option<String>,
+    /// The bundle that it stages beside its own. [`Self::patch_bytes`] and [`Self::memory`] are then that bundle's.
+    #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
+    pub rollout: Option<RolloutReport>,
 }
 
 impl Record {
@@ -78,6 +82,7 @@ impl Record {
             memory: None,
             key: Some(hex::encode(key.0)),
             machine: machine.map(Into::into),
+            rollout: RolloutReport::of(body),
         }
     }
 
@@ -98,6 +103,7 @@ impl Record {
             memory: None,
             key: key.map(|key| hex::encode(key.0)),
             machine: machine.map(Into::into),
+            rollout: None,
         }
     }
 }
@@ -159,7 +165,8 @@ pub(crate) fn page_hash(page: &str, lines: &[LineHash]) -> LineHash {
 }
 
 /// An earlier program drops every field that it does not know, whenever it writes the catalog, a spare or a page. It
-/// keeps the machine's name as it is, so an attestation and its statement are stored behind that.
+/// keeps the machine's name as it is, so an attestation and its statement are stored behind that. A rollout is read from
+/// the statement, which the attestation covers.
 #[derive(Serialize, Deserialize)]
 struct Stored {
     #[serde(flatten)]
@@ -170,6 +177,7 @@ struct Stored {
 
 impl From<Line> for Stored {
     fn from(Line { record, statement, attestation }: Line) -> Self {
+        let record = Record { rollout: None, ..record };
         let Some(attestation) = attestation else { return Self { record, statement } };
         let behind = BASE64_STANDARD.encode(encoding::encode(&(record.machine.is_some(), statement, attestation)));
         let machine = Some(format!("{}{SEPARATOR}{behind}", record.machine.unwrap_or_default()));
@@ -186,6 +194,9 @@ impl From<Stored> for Line {
             let record = Record { machine: is_named.then(|| name.into()), ..record.clone() };
             Some(Self { record, statement, attestation: Some(attestation) })
         };
-        attested().unwrap_or(Self { record, statement, attestation: None })
+        let mut line = attested().unwrap_or(Self { record, statement, attestation: None });
+        let release = line.statement.as_ref().filter(|_| line.kind().is_release());
+        line.record.rollout = release.and_then(|release| RolloutReport::of(&ReleaseBody::unverified(release).ok()?));
+        line
     }
 }

@@ -375,7 +375,7 @@ impl Machine {
             }
             return Ok(written);
         };
-        let swapped = shared.swap(reading.head.as_ref(), files::encode(&next));
+        let swapped = shared.swap(reading.head.as_ref(), next.to_bytes());
         let is_written = swapped.inspect_err(|_| self.stores.failed_swap.note())?;
         *state = next;
         Ok(if is_written { Write::Stored } else { Write::Lost })
@@ -396,7 +396,7 @@ impl Machine {
             Err(error) => return Ok(Write::Refused(error)),
         };
         arrivals::announce_here(self, &reading.state, next);
-        self.stores.local.replace_head(files::encode(next))?;
+        self.stores.local.replace_head(next.to_bytes())?;
         draft.place()?;
         arrivals::date_here(self, &merged);
         Ok(Write::Recorded)

@@ -18,6 +18,7 @@ mod meanings;
 mod packed;
 mod proof;
 pub(crate) mod restores;
+pub(crate) mod rollout_report;
 pub(crate) mod shelf;
 pub(crate) mod signing;
 pub(crate) mod spare;

@@ -9,7 +9,7 @@ use driftcast_format::statement::Release;
 use super::ledger::Ledger;
 use super::shelf::Shelf;
 use super::stores::Stores;
-use crate::history::{History, Mark, Source};
+use crate::history::{History, Mark, Source, Staged};
 
 /// The release that signs a class's winner again, if devices need one and the signed history allows it.
 pub(crate) fn renewal(stores: &Stores, ledger: &Ledger, class: &ClassName) -> Option<Mark> {
@@ -24,6 +24,7 @@ pub(crate) fn renewal(stores: &Stores, ledger: &Ledger, class: &ClassName) -> Op
         for release in &releases {
             let mark = Mark::from(&**release);
             signed.urgent_dates.extend(release.lineage.urgent_issued.map(|issued| (mark.clone(), issued)));
+            signed.staged.extend(Staged::of(release).map(|staged| (mark.clone(), staged)));
             let source = history.marks.get(&mark).copied();
             signed.add(mark, source.unwrap_or(Source::Log));
         }

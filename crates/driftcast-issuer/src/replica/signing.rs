@@ -105,7 +105,7 @@ impl<'a> Repeater<'a> {
         for class in ledger.classes.keys() {
             let renewal = proof::renewal(&self.machine.stores, &ledger, class);
             let Some((renewal, (entry, own))) = renewal.zip(ledger.own(class)) else { continue };
-            if !ledger.trust.upholds(own) && !authorship::may_carry(self.machine, &ledger.trust, class, &entry.mark) {
+            if !ledger.trust.upholds(own) && !authorship::may_carry(self.machine, &ledger.trust, own) {
                 continue;
             }
             let Mark { rank, lineage, .. } = renewal;

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use driftcast_format::statement::{Release, ReleaseBody, Statement, Trust};
-use driftcast_format::{ClassName, Version};
+use driftcast_format::{Bytes, ClassName, Version};
 use serde::{Deserialize, Serialize};
 
 use super::arrivals::ByClass;
@@ -16,7 +16,8 @@ use super::stores::Stores;
 use super::suspicion::{self, Suspicions};
 use super::twins::TwinRoots;
 use super::unchecked::Unchecked;
-use crate::history::{History, Lanes, Mark, Source};
+use crate::files::{self, ROLLOUT_STATE_FORMAT, STATE_FORMAT};
+use crate::history::{History, Lanes, Mark, Source, Staged};
 
 /// The number under which each of a class's files was saved, by its name without the number.
 pub(crate) type Files = BTreeMap<String, u64>;
@@ -64,25 +65,32 @@ pub(crate) struct State {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "StoredClass")]
+#[serde(from = "StoredClass", into = "StoredClass")]
 pub(crate) struct Class {
-    #[serde(serialize_with = "packed::serialize")]
     pub history: History,
     /// The statements of the history's [live](History::live) releases, in order.
     pub entries: Vec<Entry>,
 }
 
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct StoredClass {
     #[serde(with = "packed")]
     history: History,
     entries: Vec<Entry>,
+    #[serde(default, with = "packed", skip_serializing_if = "BTreeMap::is_empty")]
+    staged: BTreeMap<Mark, Staged>,
+}
+
+impl From<Class> for StoredClass {
+    fn from(Class { mut history, entries }: Class) -> Self {
+        Self { staged: std::mem::take(&mut history.staged), history, entries }
+    }
 }
 
 impl From<StoredClass> for Class {
-    fn from(StoredClass { history, entries }: StoredClass) -> Self {
-        let mut class = Self { history, entries };
-        class.read_urgent_dates();
+    fn from(StoredClass { history, entries, staged }: StoredClass) -> Self {
+        let mut class = Self { history: History { staged, ..history }, entries };
+        class.read_statements();
         class
     }
 }
@@ -121,24 +129,44 @@ impl Class {
         self.history.merge(&other.history);
         self.history.resolve_hashless();
         self.entries.extend(other.entries);
-        self.read_urgent_dates();
+        self.read_statements();
         self.history.compact();
         // Of two entries for one release, the one whose files were numbered last comes first and stays.
         self.entries.sort_by(|one, other| one.mark.cmp(&other.mark).then_with(|| other.recency().cmp(&one.recency())));
         self.entries.dedup_by(|later, first| later.mark == first.mark);
         let live = self.history.live();
         self.entries.retain(|entry| live.contains(&entry.mark));
-        self.read_urgent_dates();
+        self.read_statements();
     }
 
-    fn read_urgent_dates(&mut self) {
-        let stated = |entry: &Entry| ReleaseBody::unverified(&entry.release.0).ok()?.lineage.urgent_issued;
-        self.history.urgent_dates =
-            self.entries.iter().filter_map(|entry| Some((entry.mark.clone(), stated(entry)?))).collect();
+    /// Gives the history what the statements say and their marks do not.
+    fn read_statements(&mut self) {
+        self.history.urgent_dates.clear();
+        for Entry { mark, release, .. } in &self.entries {
+            let Ok(body) = ReleaseBody::unverified(&release.0) else { continue };
+            self.history.urgent_dates.extend(body.lineage.urgent_issued.map(|issued| (mark.clone(), issued)));
+            self.history.staged.extend(Staged::of(&body).map(|staged| (mark.clone(), staged)));
+        }
     }
 }
 
 impl State {
+    /// As the store's head has it.
+    pub fn to_bytes(&self) -> Bytes {
+        files::encode_as(self.format(), self)
+    }
+
+    pub fn format(&self) -> u32 {
+        if self.has_rollout() { ROLLOUT_STATE_FORMAT } else { STATE_FORMAT }
+    }
+
+    /// Whether one of the log's live releases has a rollout.
+    pub fn has_rollout(&self) -> bool {
+        self.classes
+            .iter()
+            .any(|(name, class)| self.stocked(name).any(|it| class.history.staged.contains_key(&it.mark)))
+    }
+
     /// The union of two replicas, or `None` if they belong to different fleets. `stores` is read only for the log's
     /// pages. After a failure there a record may be kept twice, and a decision may stay [`Unchecked`].
     pub fn merge(self, other: Self, stores: &Stores) -> Option<Self> {
@@ -254,6 +282,7 @@ impl State {
             class.history.marks.retain(|Mark { rank, .. }, _| {
                 rank.version.epoch() <= epoch && rank.urgent <= rank.decision && rank.decision <= rank.version
             });
+            class.history.staged.retain(|general, _| class.history.marks.contains_key(general));
         }
     }
 
@@ -283,6 +312,7 @@ impl State {
             accepted: BTreeSet::new(),
             strays: BTreeSet::new(),
             urgent_dates: BTreeMap::new(),
+            staged: BTreeMap::new(),
         };
         self.classes.get(class).map_or(&EMPTY, |class| &class.history)
     }

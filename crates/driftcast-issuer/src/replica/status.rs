@@ -7,6 +7,7 @@ use serde::Serialize;
 use crate::history::{Mark, Source};
 use crate::replica::ledger::{Ledger, Standing};
 use crate::replica::machine::Machine;
+use crate::replica::rollout_report::RolloutReport;
 use crate::replica::shelf::{self, Shelf};
 use crate::replica::{hearing, suspicion, void};
 use crate::{Result, files};
@@ -60,6 +61,9 @@ pub struct ClassReport {
     pub suspected_theft: Option<Version>,
     /// Decisions that wait for the operator to publish the class again, or to accept the outcome.
     pub conflict: Option<Conflict>,
+    /// What [`Self::version`] stages or schedules, wherever it was signed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rollout: Option<RolloutReport>,
 }
 
 /// Decisions of which none knew of the others, or which a revoked key signed.
@@ -100,6 +104,11 @@ pub(crate) fn conflict(ledger: &Ledger, class: &ClassName) -> Option<Conflict> {
     let winner = outcome.winner.as_ref().map(|(mark, _)| mark.into());
     let is_in_force = winner.is_some() && outcome.obstacles.is_empty();
     (!losers.is_empty()).then_some(Conflict { winner, losers, is_in_force })
+}
+
+/// A rollout ends with the key that signed it.
+pub(crate) fn rollout(ledger: &Ledger, class: &ClassName) -> Option<RolloutReport> {
+    RolloutReport::of(ledger.winner(class).filter(|winner| ledger.trust.upholds(winner))?)
 }
 
 /// The conflict between a release that turned up late and a log that knows nothing of it.
@@ -153,6 +162,7 @@ pub(crate) fn status(machine: &Machine, ledger: Ledger) -> Result<Status> {
                 Some(_) if is_only_overheard(machine, &ledger, class) => None,
                 conflict => conflict,
             },
+            rollout: rollout(&ledger, class),
         });
     }
     let (restores, mut own) = (&ledger.state.restores, classes.iter().filter(|it| it.standing != Standing::Delegated));

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::ledger::Ledger;
 use super::line::Record;
+use super::rollout_report::{whole_digest, with_rollout};
 use super::state::State;
 use super::stores::Stores;
 use crate::history::{Digest, Mark, Source};
@@ -45,14 +46,18 @@ impl Suspect {
     }
 
     fn is_in<'a>(&self, mut records: impl Iterator<Item = &'a Record>) -> bool {
-        records.any(|it| (it.version, &it.class, it.digest()) == (self.version, &self.class, self.content))
+        // One that is known only by its mark has the digest of its general bundle.
+        let has_content =
+            |it: &Record| [it.digest(), with_rollout(it.digest(), it.rollout.as_ref())].contains(&self.content);
+        records.any(|it| (it.version, &it.class) == (self.version, &self.class) && has_content(it))
     }
 }
 
 impl Suspicions {
     /// Returns whether the suspicion is new.
     pub fn raise(&mut self, release: &Release, key: PublicKey) -> bool {
-        let suspect = Suspect::new(&release.class, &Mark::from(&**release), key);
+        let suspect =
+            Suspect { content: whole_digest(release), ..Suspect::new(&release.class, &Mark::from(&**release), key) };
         self.suspects.len() < MAX_SUSPECTS && self.suspects.insert(suspect)
     }
 

@@ -1,6 +1,7 @@
 //! Keeping the stores' files in step with the state: removing those that nothing names, and putting back lost ones.
 
 use driftcast_format::ClassName;
+use driftcast_format::statement::Release;
 
 use super::ledger::Ledger;
 use super::machine::Machine;
@@ -16,6 +17,8 @@ use crate::store::Store;
 pub struct Losses {
     /// The classes whose release cannot be sent.
     pub classes: Vec<ClassName>,
+    /// The classes whose staged bundle cannot be sent. Only [`crate::Issuer::examine`] looks for these.
+    pub staged: Vec<ClassName>,
     /// How many pages of the log, each of at least 64 records.
     pub log_pages: usize,
 }
@@ -88,7 +91,7 @@ pub(crate) fn tidy(machine: &Machine, class: &ClassName) -> Result<()> {
 
 /// Puts back what a store has lost, as to a lifecycle rule or a restore. It goes by listings, and downloads no payload.
 pub(crate) fn mend(stores: &Stores, ledger: &Ledger) -> Result<Losses> {
-    let mut losses = Losses { classes: Vec::new(), log_pages: ledger.state.log.mend(stores)? };
+    let mut losses = Losses { log_pages: ledger.state.log.mend(stores)?, ..Losses::default() };
     let Some(shared) = stores.shared() else { return Ok(losses) };
     for (class, (entry, release)) in ledger.offers() {
         let shelf = Shelf::of_newest(stores, class, Some(entry));
@@ -117,8 +120,11 @@ pub(crate) fn examine(stores: &Stores, ledger: &Ledger) -> Result<Losses> {
     // What a machine that is cut off has not cached is not lost.
     for (class, (entry, release)) in ledger.offers().filter(|_| !stores.is_cut_off) {
         let shelf = Shelf::of_newest(stores, class, Some(entry));
-        let is_lost =
-            release.payloads().filter(|spec| shelf.or_missing(shelf.need_payload(spec)).is_none()).count() > 0;
+        let lacks = |release: &Release| {
+            release.payloads().filter(|spec| shelf.or_missing(shelf.need_payload(spec)).is_none()).count() > 0
+        };
+        let is_lost = lacks(release);
+        losses.staged.extend(release.staged().is_some_and(lacks).then(|| class.clone()));
         shelf.check()?;
         if is_lost && !losses.classes.contains(class) {
             losses.classes.push(class.clone());

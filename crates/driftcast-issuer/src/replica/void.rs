@@ -91,14 +91,18 @@ pub(crate) fn is_made_up(ledger: &Ledger, class: &ClassName) -> bool {
 
 /// Whether the operator has retired a class of which only a suspected thief ever signed a bundle.
 pub(crate) fn is_retired_invention(history: &History) -> bool {
-    history.marks.iter().all(|(mark, source)| *source == Source::Stranger || mark.retires())
+    history.marks.iter().all(|(mark, source)| *source == Source::Stranger || history.ends_class(mark))
         && matches!(history.heads()[..], [head] if history.marks[head] == Source::Log)
 }
 
 /// The thieves' classes whose retirements a rotation has left behind to free their names: the oldest, and only as many
 /// as there are too many. The ledger leaves them out, so nothing signs them again.
 pub(crate) fn spent_names(ledger: &Ledger) -> Vec<ClassName> {
-    let retirements = ledger.classes.keys().filter_map(|class| ledger.own(class)).filter(|(_, own)| own.retires);
+    let retirements = ledger
+        .classes
+        .keys()
+        .filter_map(|class| ledger.own(class))
+        .filter(|(_, own)| own.retires && own.rollout.is_none());
     let mut retirements: Vec<_> = retirements.map(|(_, own)| own).collect();
     let excess = retirements.len().saturating_sub(MAX_RETIREMENTS);
     // A revocation that overrules makes a new decision, and keeps the date.

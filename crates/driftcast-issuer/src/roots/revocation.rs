@@ -9,6 +9,7 @@ use crate::replica::authorship;
 use crate::replica::ledger::{self, Ledger};
 use crate::replica::line::Record;
 use crate::replica::machine::Machine;
+use crate::replica::rollout_report::RolloutReport;
 use crate::replica::shelf::Shelf;
 use crate::replica::signing::Repeater;
 use crate::replica::state::{Entry, State};
@@ -35,6 +36,8 @@ pub struct Candidate {
     pub decision: Contender,
     /// What the revocation does with it.
     pub fate: Fate,
+    /// What it stages or schedules, unless its key is spared. That ends, whatever its fate.
+    pub ended_rollout: Option<RolloutReport>,
 }
 
 /// Why a revocation signs a candidate again, or does not.
@@ -115,7 +118,7 @@ pub(crate) fn judge(machine: &Machine, ledger: &Ledger, revocation: &Revocation)
             Fate::Delegated
         } else if ledger.trust.signer_of(own).is_some_and(|key| key.panel().is_some()) {
             Fate::Approved
-        } else if authorship::is_made_here(machine, class, &entry.mark) {
+        } else if authorship::is_made_here(machine, own) {
             hindrance(machine, ledger, entry, own, revocation).unwrap_or(Fate::MadeHere)
         } else if is_among(&exact) {
             hindrance(machine, ledger, entry, own, revocation).unwrap_or(Fate::Named)
@@ -124,7 +127,8 @@ pub(crate) fn judge(machine: &Machine, ledger: &Ledger, revocation: &Revocation)
         } else {
             Fate::Untrusted
         };
-        Some(Candidate { class: class.clone(), decision: (&entry.mark).into(), fate })
+        let ended_rollout = RolloutReport::of(own).filter(|_| fate != Fate::Delegated);
+        Some(Candidate { class: class.clone(), decision: (&entry.mark).into(), fate, ended_rollout })
     };
     ledger.classes.keys().filter_map(candidate).collect()
 }
@@ -160,8 +164,18 @@ pub(crate) fn has_payloads(machine: &Machine, entry: &Entry, release: &Release) 
     release.payloads().all(|spec| matches!(shelf.read_payload(spec), Ok(Some(_))))
 }
 
+/// The same decision under `version`, without its rollout. The devices that run the staged bundle must take it too.
+fn repeat_for_everyone(own: &Release, version: Version) -> ReleaseBody {
+    let mut body = ReleaseBody { version, repeats: Some(own.decision()), rollout: None, ..(**own).clone() };
+    if let Some(staged) = own.staged() {
+        body.repeats = Some(Version(staged.decision().0 + 1));
+        body.lineage.restates = Some((own.place().id().version, own.place().urgent()));
+    }
+    body
+}
+
 /// Signs candidates again under the new root, which `state` has and `old` has not, and leaves no other decision of the
-/// old keys trusted.
+/// old keys trusted. Every rollout ends, since the operator vouches for a decision by its general bundle alone.
 pub(crate) fn carry_over(
     machine: &Machine,
     old: &Ledger,
@@ -190,9 +204,9 @@ pub(crate) fn carry_over(
                 let spots_of = |head: &Mark| old.blind_spots(&candidate.class, head);
                 let blind_spots = history.blind_spots(spots_of, version, true, sight);
                 let lineage = Lineage { postdated, revoked_before, blind_spots, ..history.succession().0 };
-                ReleaseBody { version, urgent: version, repeats: None, lineage, ..(**own).clone() }
+                ReleaseBody { version, urgent: version, repeats: None, lineage, rollout: None, ..(**own).clone() }
             }
-            false => ReleaseBody { version, repeats: Some(own.decision()), ..(**own).clone() },
+            false => repeat_for_everyone(own, version),
         };
         match repeater.repeat(state, &trust, &body, &entry.files) {
             // A thief can make a history that no statement has room for.

@@ -10,6 +10,7 @@ use super::proposal::Proposal;
 use super::release_keys;
 use super::revocation::{self, Candidate, Fate, Revocation};
 use crate::error::At;
+use crate::history::History;
 use crate::keys::{Key, NewKeys, Role};
 use crate::replica::attestation::LineKind;
 use crate::replica::ledger::{Ledger, Standing, is_delegated};
@@ -192,7 +193,7 @@ pub(crate) fn accept(machine: &Machine, proposal: &Proposal, unheard: bool) -> R
                 rotation.left_behind.push(record.class.clone());
             } else if revocation.is_some() && machine.stores.remote.is_some() {
                 // A later revocation can then vouch for what this one did.
-                authorship::note(machine, &record.class, &entry.mark)?;
+                authorship::note(machine, own)?;
             }
         }
         Ok(())
@@ -227,7 +228,8 @@ fn describe(
     left_behind = left_behind.into_iter().chain(unheard).collect::<BTreeSet<_>>().into_iter().collect();
     let not_overruled = delegated.into_iter().filter(|class| !disputed.contains(class)).collect();
     let mut leftovers = void::leftovers(&ledger);
-    leftovers.retain(|class| is_revocation && ledger.state.history(class).marks.keys().any(|it| !it.retires()));
+    let had_bundle = |history: &History| history.marks.keys().any(|mark| !history.ends_class(mark));
+    leftovers.retain(|class| is_revocation && had_bundle(ledger.state.history(class)));
     let is_repeated = |class: &&ClassName| ledger.own(class).is_some_and(|(_, own)| own.repeats.is_some());
     let only_repeated =
         resigned.iter().map(|it| &it.class).filter(|it| is_revocation && is_repeated(it)).cloned().collect();

@@ -65,12 +65,12 @@ fn the_second_copy_of_a_format_1_floor_is_enough() {
 fn a_catalog_or_floor_of_a_newer_format_is_refused_and_left_alone() {
     for name in ["/issuer/catalog", "/issuer.floor/issuer-a"] {
         let (disk, issuer) = fixture();
-        let checksum = hex::encode(driftcast_core::sha256(b"5\nunheard of"));
-        disk.replace(Path::new(name), format!("driftcast-store 5 {checksum}\nunheard of").into(), Access::Public)
+        let checksum = hex::encode(driftcast_core::sha256(b"6\nunheard of"));
+        disk.replace(Path::new(name), format!("driftcast-store 6 {checksum}\nunheard of").into(), Access::Public)
             .unwrap();
         let files = disk.files();
         let refused = issuer.publish(&class("revocations"), list(1), false, Timestamp(0)).unwrap_err();
-        assert!(matches!(refused, IssuerError::UnknownFormat { format: 5, .. }), "{refused}");
+        assert!(matches!(refused, IssuerError::UnknownFormat { format: 6, .. }), "{refused}");
         assert_eq!(disk.files(), files);
     }
 }

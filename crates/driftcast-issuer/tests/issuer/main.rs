@@ -18,6 +18,7 @@ mod moves;
 mod opa;
 mod publishing;
 mod recovery;
+mod rollouts;
 mod starts;
 #[path = "../support/mod.rs"]
 mod support;

@@ -9,7 +9,7 @@ use clap::Args;
 use driftcast_issuer::{AuditedLine, Fault, Issuer, Note, OwnLog, Proof, Trail};
 
 use super::status::describe_lost_pages;
-use super::{Reach, date, now};
+use super::{Reach, date, now, rollout};
 use crate::files;
 
 /// One lost page makes a fault of each of its classes.
@@ -108,6 +108,7 @@ fn cells((number, AuditedLine { record, kind, note, approvers, proof }): (usize,
         record.urgent.then(|| "urgent".into()),
         record.resigned.then(|| "re-signed".into()),
         record.retires.then(|| "retired".into()),
+        record.rollout.as_ref().map(|staged| format!("stages {}", rollout::describe(staged))),
         (!approvers.is_empty()).then(|| format!("approved by {}", approvers.join(" and "))),
         note.as_ref().map(|note| format!("{:?}", note.as_str())),
     ];

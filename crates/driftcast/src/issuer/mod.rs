@@ -7,8 +7,10 @@ mod export;
 mod init;
 mod log;
 mod publish;
+mod rollout;
 mod roots;
 mod run;
+mod schedule;
 mod status;
 
 use std::os::unix::fs::MetadataExt;
@@ -34,7 +36,9 @@ pub enum Command {
     Init(init::InitArgs),
     /// Sign a file as the next version of a class, whether or not `run` is running
     Publish(publish::PublishArgs),
-    /// Publish the bundle of one of a class's recent versions again, as a new version
+    /// Give a class's staged bundle to more devices, or without --stage to all; a date that it has stays
+    Promote(publish::PromoteArgs),
+    /// Publish the bundle of one of a class's recent versions again, or halt its staged or scheduled release
     Rollback(publish::RollbackArgs),
     /// End a class: devices remove its bundle, and free its slot and storage
     Retire(publish::RetireArgs),
@@ -73,6 +77,7 @@ impl Command {
         match self {
             Self::Init(args) => args.run(),
             Self::Publish(args) => args.run(),
+            Self::Promote(args) => args.run(),
             Self::Rollback(args) => args.run(),
             Self::Retire(args) => args.run(),
             Self::Submit(args) => args.run(),

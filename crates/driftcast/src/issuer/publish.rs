@@ -1,4 +1,4 @@
-//! `issuer publish`, `rollback` and `retire`: the commands by which the operator decides what a class holds.
+//! `issuer publish`, `promote`, `rollback` and `retire`: the commands by which the operator decides what a class holds.
 
 use std::cell::Cell;
 use std::io::{IsTerminal, Read, Write, stderr, stdout};
@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use clap::Args;
+use clap::{Arg, Args};
 use driftcast_core::{Bytes, ClassName, MAX_BUNDLE_BYTES, Timestamp, Version};
 use driftcast_issuer::guard::{self, Allow, Candidate};
 use driftcast_issuer::{
@@ -16,6 +16,7 @@ use driftcast_issuer::{
 use driftcast_store::RealDisk;
 
 use super::approvers::ProposalFile;
+use super::rollout::{self, StageArgs, TermsArgs};
 use super::{NoteArgs, Reach, departure, list, now, run, status};
 use crate::files;
 use crate::process::BEGAN;
@@ -27,7 +28,7 @@ const USUAL_MEMORY_BYTES: u64 = 48_000_000;
 /// A version further ahead than this comes from a clock that was set back, which waiting would not mend.
 const LONGEST_LEAD_CS: u64 = 500;
 
-/// What the three commands share.
+/// What the four commands share.
 #[derive(Debug, Args)]
 struct DecisionArgs {
     #[command(flatten)]
@@ -66,6 +67,10 @@ struct DecisionArgs {
     /// Whether the bundle was compared with the previous version, so that its content explains its cost.
     #[arg(skip)]
     was_compared: Cell<bool>,
+
+    /// Whether the class already had what was asked for.
+    #[arg(skip)]
+    was_unchanged: Cell<bool>,
 }
 
 impl DecisionArgs {
@@ -83,8 +88,12 @@ impl DecisionArgs {
              --unheard, it signed a century ahead, and devices would ignore this release. Run `driftcast issuer \
              rotate` first, or if it never was, pass --urgent in place of --unheard"
         );
+        let content = content()?;
+        if matches!(content, Content::Staged(..)) {
+            run::require_rollouts(issuer)?;
+        }
         let urgent = self.urgent || (self.unheard && start.as_ref().is_some_and(Start::is_blind));
-        let decision = Decision { content: content()?, urgent, now };
+        let decision = Decision { content, urgent, now };
         let progress = |stage| {
             if matches!(stage, Stage::Comparing | Stage::Restarting) {
                 self.was_compared.set(stage == Stage::Comparing);
@@ -109,11 +118,16 @@ impl DecisionArgs {
             return Ok(None);
         }
         let Some(start) = start else { return Ok(Some(issuer.rehearse(&self.class, &decision, &progress)?)) };
-        Ok(Some(announce(issuer, issuer.decide(start, &decision, &progress)?)))
+        let publication = issuer.decide(start, &decision, &progress)?;
+        self.was_unchanged.set(!publication.is_new);
+        Ok(Some(announce(issuer, publication)))
     }
 
     fn report(&self, issuer: &Issuer, record: Option<Record>, kind: LineKind) -> Result<()> {
         let (Some(record), note) = (record, self.note.note.clone()) else { return Ok(()) };
+        if self.was_unchanged.get() {
+            return report_unchanged(&record, self.json);
+        }
         report(
             issuer,
             &AuditedLine { record, kind, note, approvers: Vec::new(), proof: Proof::Proven },
@@ -133,19 +147,42 @@ impl DecisionArgs {
     }
 }
 
+// A promotion is never urgent or proposed. Those options stay, so that their refusal can say why.
+#[derive(Debug, Args)]
+#[command(mut_args = hide_unless_routine)]
+pub struct PromoteArgs {
+    #[command(flatten)]
+    decision: DecisionArgs,
+
+    #[command(flatten)]
+    stage: StageArgs,
+}
+
+fn hide_unless_routine(arg: Arg) -> Arg {
+    let is_hidden = ["urgent", "unheard", "propose", "next_root"].contains(&arg.get_id().as_str());
+    arg.hide(is_hidden)
+}
+
+impl PromoteArgs {
+    pub fn run(self) -> Result<()> {
+        self.decision.run(Content::Promotion(self.stage.audience()))
+    }
+}
+
 #[derive(Debug, Args)]
 pub struct RollbackArgs {
     #[command(flatten)]
     decision: DecisionArgs,
 
-    /// One of the class's last 16 versions, from `issuer log`; the start of its hash tells it from a thief's
+    /// One of the class's last 16 versions, from `issuer log`; the start of its hash tells it from a thief's. Without it,
+    /// the staged or scheduled release is halted, and all devices run what those outside it do
     #[arg(value_name = "VERSION[:SHA256]")]
-    version: DecisionName,
+    version: Option<DecisionName>,
 }
 
 impl RollbackArgs {
     pub fn run(self) -> Result<()> {
-        self.decision.run(Content::Named(self.version))
+        self.decision.run(self.version.map_or(Content::General, Content::Named))
     }
 }
 
@@ -236,6 +273,9 @@ pub struct PublishArgs {
     /// The bundle, of 100 MB at most
     file: PathBuf,
 
+    #[command(flatten)]
+    terms: TermsArgs,
+
     /// Sign the content of a gzip file, and not the file itself
     #[arg(long)]
     decompress: bool,
@@ -282,7 +322,10 @@ impl PublishArgs {
             };
             let candidate = Candidate { class, bundle: &bundle, previous_len, classes: &classes };
             guard::check(&candidate, allow).with_context(named)?;
-            Ok(Content::Bundle(bundle.clone()))
+            Ok(match self.terms.terms() {
+                Some(terms) => Content::Staged(bundle.clone(), terms),
+                None => Content::Bundle(bundle.clone()),
+            })
         })?;
         if !classes.is_empty() && !classes.contains(class) {
             eprintln!("note: {class} is a new class here; the others are {}", list(&classes));
@@ -313,7 +356,10 @@ impl PublishArgs {
 
 /// Tells the operator what a publication has replaced.
 fn announce(issuer: &Issuer, publication: Publication) -> Record {
-    wait_for_clock(publication.record.version);
+    wait_for_clock(publication.release.top_version());
+    if let Some(change) = publication.ends.and_then(|old| rollout::describe_change(&old, &publication.record)) {
+        eprintln!("note: {change}");
+    }
     match publication.follows {
         Follows::Own => {}
         Follows::Heard(version) => eprintln!("note: this replaces version {version}, which was signed elsewhere"),
@@ -352,6 +398,21 @@ fn report(
     Ok(())
 }
 
+/// JSON has the record of the release that stands, so that a program which runs a command again gets the same versions.
+fn report_unchanged(record @ Record { class, version, .. }: &Record, is_json: bool) -> Result<()> {
+    let staged = record.rollout.as_ref().map(|staged| {
+        format!(", and still stages {}. `driftcast issuer rollback` halts that", rollout::describe(staged))
+    });
+    let text = format!("nothing to sign: {class} stays at version {version}{}", staged.unwrap_or_default());
+    if !is_json {
+        return Ok(writeln!(stdout(), "{text}")?);
+    }
+    eprintln!("note: {text}");
+    let mut json = serde_json::to_value(record)?;
+    json["unchanged"] = true.into();
+    Ok(writeln!(stdout(), "{json}")?)
+}
+
 fn doing(stage: Stage) -> &'static str {
     match stage {
         Stage::Comparing => "comparing with the previous version",
@@ -366,20 +427,31 @@ fn doing(stage: Stage) -> &'static str {
 }
 
 fn summary(record: &Record, is_dry_run: bool) -> String {
-    let Record { class, version, bundle_bytes, .. } = record;
+    let Record { class, version, .. } = record;
     let urgent = if record.urgent { ", urgent" } else { "" };
-    let headline = match (is_dry_run, record.retires) {
-        (true, true) => return format!("would retire {class}{urgent}"),
-        (false, true) => return format!("retired {class}, as version {version}{urgent}"),
-        (true, false) => format!("would publish {class}{urgent}"),
-        (false, false) => format!("published {class} version {version}{urgent}"),
+    let staged = record.rollout.as_ref();
+    let headline = match (is_dry_run, record.retires, staged) {
+        (true, _, Some(staged)) => format!("would stage {class} {}", rollout::describe_terms(staged)),
+        (false, _, Some(staged)) => {
+            let others = if record.retires { "have no bundle" } else { "keep their bundle" };
+            let terms = rollout::describe_terms(staged);
+            format!("staged {class} version {} {terms}\n  others  {others}, as version {version}", staged.version)
+        }
+        (true, true, None) => return format!("would retire {class}{urgent}"),
+        (false, true, None) => return format!("retired {class}, as version {version}{urgent}"),
+        (true, false, None) => format!("would publish {class}{urgent}"),
+        (false, false, None) => format!("published {class} version {version}{urgent}"),
     };
     let patch = match record.patch_bytes {
         None => "none; every device fetches the whole".into(),
         Some(0) => "none needed; devices have these bytes already".into(),
         Some(bytes) => airtime(bytes),
     };
-    let (sha256, whole) = (hex::encode(record.sha256), airtime(record.whole_bytes));
+    let (sha256, bundle_bytes, whole_bytes) = match staged {
+        Some(staged) => (staged.sha256, staged.bundle_bytes, staged.whole_bytes),
+        None => (record.sha256, record.bundle_bytes, record.whole_bytes),
+    };
+    let (sha256, whole) = (hex::encode(sha256), airtime(whole_bytes));
     let memory = record.memory.map_or_else(String::new, |Memory { whole_bytes, patch_bytes }| {
         let patching = patch_bytes.map_or_else(String::new, |bytes| format!(", {} MB to patch", bytes / 1_000_000));
         format!("\n  memory  {} MB for the whole{patching}", whole_bytes / 1_000_000)

@@ -254,6 +254,9 @@ fn show(candidates: &[Candidate]) -> Result<()> {
             Fate::Unsendable => "left disputed, since its files are lost or damaged".into(),
         };
         writeln!(stdout(), "{} {}: {verdict}", candidate.class, describe_decision(&candidate.decision))?;
+        if let Some(staged) = &candidate.ended_rollout {
+            writeln!(stdout(), "  the revocation cancels {}", super::rollout::describe(staged))?;
+        }
     }
     Ok(())
 }

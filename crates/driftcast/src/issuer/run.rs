@@ -9,7 +9,7 @@ use anyhow::Result;
 use clap::Args;
 use driftcast_core::node::Node;
 use driftcast_core::parcel::Parcel;
-use driftcast_issuer::{Feed, Heard, Issuer, IssuerError, STATE_FORMAT, relay_config};
+use driftcast_issuer::{Feed, Heard, Issuer, IssuerError, ROLLOUT_STATE_FORMAT, STATE_FORMAT, relay_config};
 use driftcast_store::{RealDisk, Store, locked};
 use serde::Deserialize;
 use tracing::{info, warn};
@@ -35,6 +35,8 @@ const MEND_PERIOD: Duration = Duration::from_secs(3600);
 /// How long after the relay has refused a statement it is given everything again.
 const REFUSAL_PERIOD: Duration = Duration::from_secs(10);
 const HEARTBEAT_CHECK_PERIOD: Duration = Duration::from_secs(1);
+/// A daemon that is paused holds up a command for this long.
+const PATIENCE: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Args)]
 pub struct RunArgs {
@@ -82,6 +84,7 @@ impl RunArgs {
         }
         mend(feed.clone())?;
         supply("heartbeat", HEARTBEAT_CHECK_PERIOD, &feed, daemon.handle(), move |feed| feed.heartbeat(clock.now()))?;
+        super::schedule::keep(feed.issuer().clone(), daemon.handle())?;
         listen(feed, daemon.handle())?;
         mirrors.start(&daemon.handle())?;
         info!("{} is ready", self.place.issuer.display());
@@ -104,9 +107,16 @@ impl RunArgs {
 
 /// For a command that has signed something which the daemon is to send.
 pub(super) fn warn_if_outdated(issuer: &Issuer) {
-    /// A daemon that is paused holds up the command's report for this long.
-    const PATIENCE: Duration = Duration::from_millis(500);
     ask_daemon(issuer, PATIENCE).and_then(outdated).inspect(|trouble| eprintln!("warning: {trouble}"));
+}
+
+/// A daemon that cannot read a rollout would stop sending every class.
+pub(super) fn require_rollouts(issuer: &Issuer) -> Result<()> {
+    anyhow::ensure!(
+        ask_daemon(issuer, PATIENCE).is_none_or(|daemon| daemon.state_format >= ROLLOUT_STATE_FORMAT),
+        "`driftcast issuer run` is still an earlier program, which cannot send a staged or scheduled release. Restart it"
+    );
+    Ok(())
 }
 
 /// `None` if no daemon answers within `patience`.
@@ -185,7 +195,7 @@ fn mend(feed: Arc<Feed>) -> Result<()> {
 /// Tells the issuer what its relay learns, the operator each new doubt about a class, and the metrics how things stand.
 fn listen(feed: Arc<Feed>, relay: Handle) -> Result<()> {
     let (events, mut told) = (relay.subscribe(), Vec::new());
-    let mut report = IssuerReport { state_format: STATE_FORMAT, ..IssuerReport::default() };
+    let mut report = IssuerReport { state_format: ROLLOUT_STATE_FORMAT, ..IssuerReport::default() };
     // Returns whether the issuer is waiting for a neighbour.
     let mut had_neighbour = false;
     let mut hear = move |feed: &Feed| -> Result<bool> {

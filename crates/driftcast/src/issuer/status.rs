@@ -11,7 +11,7 @@ use driftcast_issuer::{ClassReport, Conflict, Contender, Issuer, IssuerError, Lo
 use driftcast_store::RealDisk;
 
 use super::approvers::describe_panel;
-use super::{Reach, can_publish, date, held_keys, list, log, run};
+use super::{Reach, can_publish, date, held_keys, list, log, rollout, run};
 use crate::daemon::control::{self, Request};
 use crate::daemon::{IssuerReport, Report};
 
@@ -265,7 +265,10 @@ pub(super) fn describe_losses(issuer: &Issuer, losses: &Losses) -> impl Iterator
              issuer status` on a machine that has them, which puts them back, or publish or retire the class again"
         )
     });
-    classes.chain(describe_lost_pages(losses.log_pages))
+    let staged = losses.staged.iter().map(|class| {
+        format!("the files of the staged bundle of {class} are lost or damaged. Publish it again on the same terms, or halt it")
+    });
+    classes.chain(staged).chain(describe_lost_pages(losses.log_pages))
 }
 
 pub(super) fn describe_lost_pages(pages: usize) -> Option<String> {
@@ -359,7 +362,9 @@ fn describe_class(report: &ClassReport) -> String {
             format!("a later version may exist, so it is not confirmed; {repeat} the class again, with --urgent")
         }
     };
-    format!("{} version {}: {standing}", report.class, report.version)
+    let others = if report.retires { "; other devices have no bundle" } else { "" };
+    let staged = report.rollout.as_ref().map(|staged| format!("; it stages {}{others}", rollout::describe(staged)));
+    format!("{} version {}: {standing}{}", report.class, report.version, staged.unwrap_or_default())
 }
 
 pub(super) fn describe_root(root: &RootBody) -> String {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::process::Command;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use std::{fs, thread};
 
 use driftcast_core::parcel::Parcel;
@@ -185,16 +185,29 @@ fn old_files_are_removed_from_a_server_that_deletes_no_batches() {
     assert_eq!(deleted.iter().collect::<BTreeSet<_>>().len(), deleted.len(), "{deleted:?}");
 }
 
+/// Runs the command with a clock that is 280 s ahead.
+fn fast(command: &mut Command) -> String {
+    let library = format!("/usr/lib/{}-linux-gnu/faketime/libfaketimeMT.so.1", std::env::consts::ARCH);
+    assert!(fs::exists(&library).unwrap(), "install faketime");
+    succeeds(command.env("LD_PRELOAD", library).env("FAKETIME", "+280").env("FAKETIME_DONT_FAKE_MONOTONIC", "1"))
+}
+
+#[test]
+#[ignore = "needs weed and faketime"]
+fn a_machine_whose_clock_is_fast_gives_nobody_a_scheduled_bundle_early() {
+    let (fleet, server) = (Fleet::new(), Server::start());
+    let (first, date) = (Machine::first(&fleet, &server), SystemTime::now() + Duration::from_secs(270));
+    succeeds(first.publishing("list", b"deny 17").arg(format!("--not-before={}", humantime::format_rfc3339(date))));
+    fast(first.command("export").arg(fleet.path("parcel")));
+    assert!(fast(first.command("promote").arg("list")).contains("nothing to sign"));
+    assert_eq!(first.log().len(), 1);
+}
+
 #[test]
 #[ignore = "needs weed and faketime"]
 fn a_machine_whose_clock_is_fast_dates_nothing_ahead_of_the_bucket() {
     let (fleet, server) = (Fleet::new(), Server::start());
     let first = Machine::first(&fleet, &server);
-    let fast = |command: &mut Command| {
-        let library = format!("/usr/lib/{}-linux-gnu/faketime/libfaketimeMT.so.1", std::env::consts::ARCH);
-        assert!(fs::exists(&library).unwrap(), "install faketime");
-        succeeds(command.env("LD_PRELOAD", library).env("FAKETIME", "+280").env("FAKETIME_DONT_FAKE_MONOTONIC", "1"))
-    };
     let (parcel, now_ms) = (fleet.path("parcel"), || UNIX_EPOCH.elapsed().unwrap().as_millis() as i64);
     let began_ms = now_ms() - 10;
     fast(&mut first.command("rotate"));
