@@ -119,6 +119,7 @@ impl Catalog {
             }
             class.note_revocation(&release);
             class.note_displaced(&release);
+            release.staged().into_iter().for_each(|staged| class.history.remember(staged.clone()));
             class.history.remember(release);
         }
         self.refresh();

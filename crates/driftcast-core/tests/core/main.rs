@@ -27,6 +27,7 @@ mod relaying;
 mod reloads;
 mod reserves;
 mod rig;
+mod rollouts;
 mod stalls;
 mod stand_ins;
 mod superseding;

@@ -17,10 +17,7 @@ fn a_class_that_is_dropped_during_any_job_leaves_no_bundle_and_comes_back_at_its
         let mut truck = Device::new(&signer, 2, radio(256)).holding(&old);
         truck.files().has_checks = true;
         truck.node.import(truck.now, new.parcel());
-        for _ in 0..jobs {
-            truck.node.poll_job().into_iter().for_each(|job| truck.node.finish(truck.now, job.run(&truck.disk)));
-        }
-        let running = truck.node.poll_job();
+        let running = truck.start_job_after(jobs);
         assert!(jobs < 39 || running.is_none(), "some jobs were never tried");
         take(&mut truck, "other");
         if is_taken_at_once {

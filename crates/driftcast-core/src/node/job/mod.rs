@@ -12,7 +12,7 @@ mod seal;
 mod vain;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 
@@ -287,7 +287,10 @@ impl Job {
             Task::Mint { spec, subtree, .. } | Task::MintSolved { spec, subtree, .. } => Some((spec.id, *subtree)),
             _ => None,
         };
-        let Self { task, load, mut attempt, .. } = self;
+        let Self { task, load, mut attempt, is_cancelled } = self;
+        // Any other superseded release is still a step forward, but this one's rollout may have been halted.
+        let ended = task.release().filter(|it| it.is_staged() && is_cancelled.load(Ordering::Relaxed));
+        let task = ended.filter(|_| matches!(task, Task::Activate(_))).cloned().map_or(task, Task::Discard);
         let outcome = match attempt.as_mut().map(|attempt| attempt.begin(&task, storage)) {
             Some(Err(error)) => task.refuse(error),
             _ => task.run(storage, load),

@@ -1,6 +1,6 @@
 //! A node with its store, and a lossy channel between several.
 
-use driftcast_core::node::{ClassStatus, Config, Lane, LinkConfig, LinkId, Node};
+use driftcast_core::node::{ClassStatus, Config, Job, Lane, LinkConfig, LinkId, Node};
 use driftcast_core::statement::*;
 use driftcast_core::storage::{Key, Recovered, Storage};
 use driftcast_core::{ClassName, Now, Uptime, Version, wire};
@@ -92,6 +92,14 @@ impl Device {
                 self.node.finish(self.now, job.run(&self.disk));
             }
         }
+    }
+
+    /// Runs so many jobs, and gives out the next.
+    pub fn start_job_after(&mut self, jobs: usize) -> Option<Job> {
+        for _ in 0..jobs {
+            self.node.poll_job().into_iter().for_each(|job| self.node.finish(self.now, job.run(&self.disk)));
+        }
+        self.node.poll_job()
     }
 
     pub fn pass(&mut self, micros: u64) {

@@ -3,7 +3,7 @@
 mod admission;
 mod budgets;
 mod delegates;
-mod line;
+pub mod line;
 mod quiet;
 mod silence;
 mod slow_solves;

@@ -1,0 +1,112 @@
+//! Who fetches a staged release's payloads, and what they give way to.
+
+use super::*;
+use crate::wires::line::{GATEWAY, Line, TRUCK, wire};
+
+/// The staged bundle has nothing in common with the general one, and is due in an hour.
+fn rewrite() -> Scene {
+    Scene::with(Some(START_MS + HOUR_MS), |signer, _| signer.whole("policy", &noise(1, 200_000), false))
+}
+
+#[test]
+fn a_unit_that_only_relays_the_class_brings_the_staged_bundle_to_the_audience() {
+    let scene = Scene::new(None);
+    let mut unit = scene.device(Config { classes: Some([name("own")].into()), draw: 0.into(), ..Config::default() });
+    meet(&mut [&mut scene.gateway(), &mut unit], 0.0, 20.0, |_| false);
+    assert!(unit.files().active.is_empty());
+    fetch(&mut unit, &mut scene.unaware(INSIDE), &scene.staged, 0.0, 20.0);
+}
+
+#[test]
+fn the_staged_checkpoint_is_made_and_not_fetched() {
+    let next = |signer: &mut Signer, old: &Published| {
+        signer.step_and_checkpoint("policy", &[old.bundle.clone(), noise(1, 1_000)].concat())
+    };
+    let scene = Scene::with(Some(START_MS + HOUR_MS), next);
+    for mut truck in [INSIDE, OUTSIDE].map(|draw| scene.unaware(draw)) {
+        meet(&mut [&mut scene.gateway(), &mut truck], 0.0, 20.0, |_| false);
+        let symbols = truck.node.counters().symbols_accepted;
+        assert!(runs(&truck, &scene.general) && holds(&truck, &scene.staged) && symbols < 30, "{symbols}");
+    }
+}
+
+fn metered(scene: &Scene, mut truck: Device) -> Line {
+    let mut line = Line::new(&scene.signer, 1, wire(1_000_000, 256), 50_000);
+    truck.node.run_on_battery(truck.now);
+    (line.ends[GATEWAY], line.ends[TRUCK]) = (scene.gateway(), truck);
+    line.meter(TRUCK, 5_000_000);
+    line.meet();
+    line.run(600 * SECOND);
+    line
+}
+
+#[test]
+fn only_the_audience_spends_a_budget_before_the_date() {
+    let scene = rewrite();
+    for draw in [INSIDE, OUTSIDE] {
+        let truck = &metered(&scene, scene.unaware(draw)).ends[TRUCK];
+        assert!(runs(truck, &scene.general));
+        assert_eq!(holds(truck, &scene.staged), draw == INSIDE);
+    }
+}
+
+#[test]
+fn a_newcomer_on_the_staged_bundle_spends_a_budget_on_its_way_back() {
+    let mut scene = Scene::with(None, |signer, _| signer.whole("policy", &noise(1, 9_000), false));
+    let truck = &mut metered(&scene, scene.newcomer(INSIDE).holding(&scene.staged)).ends[TRUCK];
+    let halt = scene.signer.decide(&scene.general, true);
+    truck.hear_statement(halt.release.statement());
+    assert!(runs(truck, &halt));
+}
+
+#[test]
+fn staged_payloads_give_their_room_to_any_other_update() {
+    for (draw, is_capped) in [INSIDE, OUTSIDE].into_iter().flat_map(|draw| [(draw, false), (draw, true)]) {
+        let mut scene = rewrite();
+        let mut truck = scene.truck(draw);
+        if is_capped {
+            truck.config.storage_cap_bytes = 1_000_000;
+        } else {
+            truck.files().size_bytes = Some(600_000);
+        }
+        truck.restart();
+        assert!(holds(&truck, &scene.staged));
+        let other = scene.signer.whole("other", &noise(2, 220_000), false);
+        fetch(&mut scene.gateway().holding(&other), &mut truck, &other, 0.0, 30.0);
+        assert!(runs(&truck, &scene.general) && holds(&truck, &scene.general), "{draw} {is_capped}");
+    }
+}
+
+#[test]
+fn a_waiting_member_takes_room_from_relayed_classes_and_says_early_if_it_has_too_little() {
+    for (storage_cap_bytes, disk_bytes, fits) in
+        [(900_000, None, true), (u64::MAX, Some(500_000), true), (450_000, None, false)]
+    {
+        let mut scene = rewrite();
+        let config =
+            Config { classes: Some([name("policy")].into()), storage_cap_bytes, draw: 0.into(), ..Config::default() };
+        let other = scene.signer.whole("other", &noise(2, 220_000), false);
+        let mut truck = scene.device(config).holding(&scene.old).holding(&other);
+        truck.files().size_bytes = disk_bytes;
+        meet(&mut [&mut scene.gateway(), &mut truck], 0.0, 20.0, |_| false);
+        let warning = format!("version {} needs", scene.staged.release.version);
+        let is_warning = |event| matches!(event, Event::Trouble { message } if message.contains(&warning));
+        assert_eq!(std::iter::from_fn(|| truck.node.poll_event()).any(is_warning), !fits);
+        truck.pass(2 * HOUR);
+        assert!(runs(&truck, if fits { &scene.staged } else { &scene.general }), "{storage_cap_bytes}");
+    }
+}
+
+#[test]
+fn a_revocation_that_the_general_release_brings_does_not_wait_for_the_staged_bundle() {
+    let mut scene = rewrite();
+    let revoked = scene.signer.whole("policy", &noise(2, 50_000), true);
+    let large = scene.signer.whole("policy", &noise(3, 400_000), false);
+    let (mut truck, symbols) = (scene.unaware(INSIDE), 50_000 / u64::from(revoked.payloads[0].0.symbol_size));
+    [scene.general, scene.staged] = scene.signer.stage([&revoked, &large], "5%", None);
+    let mut gateway = scene.gateway();
+    fetch(&mut gateway, &mut truck, &scene.general, 0.0, 20.0);
+    let accepted = truck.node.counters().symbols_accepted;
+    assert!(accepted < symbols + 10, "{accepted} for {symbols}");
+    fetch(&mut gateway, &mut truck, &scene.staged, 0.0, 20.0);
+}
