@@ -8,7 +8,7 @@ use bytes::Bytes;
 
 use crate::memo;
 use crate::payload::PayloadId;
-use crate::statement::{Release, Trust};
+use crate::statement::{Draw, Release, Trust};
 use crate::{Blob, Boot, ClassName, Version};
 
 /// Names an object that the node keeps. All of them can be fetched or rebuilt, and are checked when read.
@@ -157,6 +157,11 @@ pub trait Storage: Send + Sync {
     /// The floor, once after each time that it has risen other than by an activation.
     fn take_risen_floor(&self) -> Option<RisenFloor> {
         None
+    }
+
+    /// The device's draw, which is durable when this returns. It is `fresh` if the device had none.
+    fn keep_draw(&self, _fresh: Draw) -> Result<Draw, StorageError> {
+        Ok(Draw::LAST)
     }
 
     /// Keeps a spare of what is known about the clock, where it outlives the loss of [`Key::Notes`].

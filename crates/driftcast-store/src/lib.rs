@@ -44,6 +44,7 @@ mod backups;
 mod cache;
 mod copies;
 pub mod disk;
+mod draw;
 mod error;
 mod floor;
 mod inspect;
@@ -63,6 +64,7 @@ pub use copies::Disbelief;
 pub use disk::{Access, Disk, Entry, Lock, RealDisk, Wait};
 #[cfg(feature = "fake-disks")]
 pub use disk::{CuttableDisk, FakeDisk, Snapshot};
+pub use draw::saved_draw;
 pub use error::StoreError;
 pub use inspect::{Inspection, inspect, inspect_running, inspect_with};
 pub use meter::Usage;

@@ -86,6 +86,9 @@ impl Store {
         let (_, mut floor) = read()?;
         floor.enrolled = true;
         let making = if adoption == Adoption::Image { Making::Image } else { Making::Bound };
+        if adoption == Adoption::Image {
+            crate::draw::forget(disk, paths).map_err(cannot("remove the draw of", &paths.data))?;
+        }
         let saved = floor.save(disk, paths, making).and_then(|()| upgrades::unshare(disk, paths));
         saved.map_err(cannot("write the floor in", &paths.floor))
     }

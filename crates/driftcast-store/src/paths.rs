@@ -153,6 +153,11 @@ impl Paths {
         ["floor-a", "floor-b"].map(|name| self.floor.join(name))
     }
 
+    /// The two files of the device's draw. The first decides if they differ.
+    pub fn draw_copies(&self) -> [PathBuf; 2] {
+        [&self.floor, &self.data].map(|dir| dir.join("draw"))
+    }
+
     /// It has an inode for a floor whose own file system keeps none.
     pub(crate) fn witness(&self) -> PathBuf {
         self.data.join("witness")

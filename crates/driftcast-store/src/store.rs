@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use bytes::Bytes;
 use driftcast_format::payload::PayloadId;
-use driftcast_format::statement::{Release, Statement, Trust};
+use driftcast_format::statement::{Draw, Release, Statement, Trust};
 use driftcast_format::storage::{Cached, Draft, Key, RisenFloor, Storage, StorageError, VerifiedBundle};
 use driftcast_format::{Blob, ClassName};
 
@@ -403,6 +403,11 @@ impl Storage for Store {
     fn save_clock(&self, bytes: Bytes) -> Result<(), StorageError> {
         let path = self.paths.floor.join(SPARE_CLOCK);
         self.begin().and_then(|_state| self.disk.replace(&path, bytes, Access::Public)).map_err(changing(&path))
+    }
+
+    fn keep_draw(&self, fresh: Draw) -> Result<Draw, StorageError> {
+        let kept = self.begin().and_then(|_state| crate::draw::keep(&self.disk, &self.paths, fresh));
+        kept.map_err(changing(&self.paths.draw_copies()[0]))
     }
 
     fn save_trust(&self, trust: &Trust) -> Result<(), StorageError> {

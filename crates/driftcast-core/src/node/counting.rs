@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use super::Node;
-use super::coverage::{Claim, Coverage, Digests, Gaps, Ledger};
+use super::coverage::{Claim, Coverage, Digests, Gap, Gaps, Ledger};
 use super::link::{needy, synopsis};
-use crate::{Now, Version};
+use crate::Now;
 
 impl Node {
     /// From now on, counts the devices that have each recent release. An issuer's node never does.
@@ -35,13 +35,11 @@ impl Node {
         Some(self.state.ledger.as_ref()?.coverage(now.uptime, &self.state.catalog, claims))
     }
 
-    /// The classes that the device takes, and whose newest known release is not active.
+    /// The classes that the device takes, and whose newest known release is not active or has a stage that it is in.
     pub fn gaps(&self) -> Gaps {
         let sources = self.state.for_status();
-        let gaps = sources.catalog.classes.iter().filter_map(|(id, class)| {
-            let newest = class.newest.as_ref().filter(|it| class.takes && it.version > class.active_version())?;
-            let rejected = sources.setbacks.rejection(newest).map_or(Version::NONE, |_| newest.version);
-            Some((*id, class.active_version(), rejected, class.lacks_urgent(newest.urgent)))
+        let gaps = sources.catalog.classes.values().filter_map(|class| {
+            Some((Gap::of_class(class, sources.setbacks)?, class.lacks_urgent(class.newest.as_ref()?.urgent)))
         });
         Gaps::new(gaps.collect())
     }

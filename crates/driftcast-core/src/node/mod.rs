@@ -52,7 +52,7 @@ pub use admission::ImportReport;
 pub use carry::Export;
 pub use clock::ClockTrust;
 pub use counters::{Counters, Refusals};
-pub use coverage::{Claim, Counts, Coverage, Digests, Gaps, Point, ReleaseCoverage};
+pub use coverage::{Claim, Counts, Coverage, Digests, Gaps, Point, ReleaseCoverage, StageCounts, StagedCoverage};
 pub use driftcast_format::relay::{Config, Event};
 pub use gateway::{Told, Untold};
 pub use job::{COMPUTE_WORKERS, Done, Job, JobKind, Lane};
@@ -61,7 +61,7 @@ pub(crate) use journal::share_journal;
 pub use link::{Allowance, Burst, LinkConfig, LinkId, LinkKind, Listeners, Path, Quiet, Share, Silence, Traffic};
 pub use link::{MirrorState, Order, PeerFrame, PeerReport, SUBSCRIPTION_US, Stock, Template};
 pub use receipts::Receipts;
-pub use status::{ClassState, ClassStatus, LinkStatus, Progress, Status};
+pub use status::{ClassState, ClassStatus, LinkStatus, Progress, RolloutState, RolloutStatus, Status};
 pub use timers::RETRY_US;
 
 use self::agenda::News;
@@ -130,6 +130,12 @@ impl Node {
         (self.state.is_on_battery, self.state.agenda.plan_is_stale) = (true, true);
         self.links.iter_mut().flatten().for_each(Link::run_on_battery);
         self.settle(now);
+    }
+
+    /// Gives the node a random number. When a stage is first heard of, the store keeps it unless it has a draw already,
+    /// and only then does the store's draw replace [`Config::draw`].
+    pub fn offer_draw(&mut self, fresh: crate::statement::Draw) {
+        self.state.offer_draw(fresh);
     }
 
     /// Lets a wire's budget pay for all of the classes that the device does not take, and not only for their small

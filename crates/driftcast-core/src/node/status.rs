@@ -1,9 +1,12 @@
 //! What a node says about itself.
 
-use std::collections::BTreeMap;
+mod rollout;
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+pub use self::rollout::{RolloutState, RolloutStatus};
 use super::catalog::{Catalog, Class};
 use super::clock::{Clock, ClockTrust, millis};
 use super::dates::Dates;
@@ -12,8 +15,8 @@ use super::library::Library;
 use super::payloads::Payloads;
 use super::plan::{Setbacks, routes};
 use super::{Config, LinkId, LinkKind};
-use crate::statement::{OpaClass, Release};
-use crate::{ClassName, Now, Timestamp, Version};
+use crate::statement::{Draw, GroupName, OpaClass, Release};
+use crate::{ClassName, Now, Timestamp, Uptime, Version};
 
 /// One reading of a node's state.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -30,6 +33,13 @@ pub struct Status {
     pub has_floor: bool,
     /// Since the newest heartbeat was signed.
     pub heartbeat_age_s: Option<f64>,
+    /// The groups that the device belongs to.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub groups: BTreeSet<GroupName>,
+    /// The smallest stage that includes the device by its draw. It is unset if only a stage of 100% does, as before the
+    /// device has drawn.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_stage: Option<String>,
     /// Each class that the node takes or relays.
     pub classes: BTreeMap<ClassName, ClassStatus>,
     /// Each link that is open.
@@ -108,6 +118,9 @@ pub struct ClassStatus {
     pub progress: Option<Progress>,
     /// What is wrong with the class, where the state does not say it all.
     pub note: Option<String>,
+    /// The newest release's staged release, if it has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rollout: Option<RolloutStatus>,
 }
 
 /// How much has come of the payloads that lead to the newest version.
@@ -117,6 +130,13 @@ pub struct Progress {
     pub have_bytes: u64,
     /// What is needed in all.
     pub total_bytes: u64,
+}
+
+impl Progress {
+    /// Whether nothing is left to fetch.
+    pub fn is_complete(self) -> bool {
+        self.have_bytes >= self.total_bytes
+    }
 }
 
 /// What one link has carried since it was added.
@@ -165,6 +185,14 @@ fn suspicion(release: &Release) -> String {
     )
 }
 
+fn shortage(class: &Class) -> Option<String> {
+    match (class.work.short_memory_bytes, class.work.short_bytes) {
+        (0, 0) => None,
+        (0, bytes) => Some(format!("the newest version needs {bytes} bytes more than the storage cap leaves")),
+        (bytes, _) => Some(format!("the newest version needs {bytes} bytes more memory than the limit leaves")),
+    }
+}
+
 /// What a status is read from.
 pub struct Sources<'a> {
     pub config: &'a Config,
@@ -192,7 +220,9 @@ impl Sources<'_> {
             clock: clock.trust(),
             has_floor: self.catalog.enrolled,
             heartbeat_age_s: heartbeat.and_then(|heartbeat| ages.since(heartbeat.time, &self.catalog.heartbeat_dates)),
-            classes: classes.map(|class| (class.name.clone(), self.class_status(class, &ages))).collect(),
+            groups: self.config.groups.clone(),
+            first_stage: (self.config.draw != Draw::LAST).then(|| self.config.draw.first_share().to_string()),
+            classes: classes.map(|class| (class.name.clone(), self.class_status(class, &ages, now.uptime))).collect(),
             links,
             storage_cap_bytes: self.config.storage_cap_bytes,
             storage_planned_bytes: self.planned_bytes,
@@ -209,7 +239,8 @@ impl Sources<'_> {
 
     /// Why the device keeps its bundle, although the issuer has signed another as the newest.
     fn dispute(&self, class: &Class) -> Option<String> {
-        if let Some(newest) = class.newest.as_ref().filter(|newest| !class.admits(newest)) {
+        let is_refused = class.bounds.iter().any(|bound| class.is_newest_refused_by(bound));
+        if let Some(newest) = class.newest.as_ref().filter(|_| is_refused) {
             let (version, decision) = (newest.version, newest.decision());
             if let Some(urgent) = class.bounds.iter().map(|bound| bound.urgent).find(|urgent| *urgent > newest.urgent) {
                 return Some(format!(
@@ -247,22 +278,24 @@ impl Sources<'_> {
         !self.catalog.trust.upholds(release) && later.is_some_and(|it| it.version_of(release.class.id()).is_none())
     }
 
-    fn class_status(&self, class: &Class, ages: &Ages) -> ClassStatus {
+    fn class_status(&self, class: &Class, ages: &Ages, now: Uptime) -> ClassStatus {
         let (active, target) = (class.active.as_ref().filter(|active| !active.retires), class.targets().next());
         // A release that is on its way ends a dispute, but not the doubt about a bundle that may be a thief's.
         let is_open = target.is_none() || active.is_some_and(|active| self.is_abandoned(active));
         let dispute = self.dispute(class).filter(|_| class.takes && is_open);
-        let announced = self.catalog.heartbeat.as_ref().and_then(|heartbeat| heartbeat.version_of(class.name.id()));
-        let newest = class.newest_version().max(class.active_version()).max(announced.unwrap_or_default());
-        let newest = newest.max(class.floor.max(class.rumoured).unwrap_or_default());
+        let due = class.due().map(|due| due.version);
+        let newest = class.newest_version().max(class.active_version()).max(self.announced(class));
+        let newest = newest.max(class.floor.max(class.rumoured).max(due).unwrap_or_default());
         let is_unvouched = target.is_some_and(|target| !self.catalog.vouches_for(class, target));
         let rejection = target.and_then(|target| self.setbacks.rejection(target));
+        // A release that is not due yet leaves the class current, even if it does not fit.
+        let shortage = shortage(class).filter(|_| target.is_some() || class.scheduled().is_none());
         let state = match active {
             _ if !class.takes => ClassState::Relaying,
             None if class.floor.is_some() && class.active.is_none() => ClassState::Recovering,
             _ if rejection.is_some() => ClassState::Rejected,
             _ if dispute.is_some() => ClassState::Disputed,
-            _ if class.work.short_bytes > 0 || class.work.short_memory_bytes > 0 => ClassState::NoRoom,
+            _ if shortage.is_some() => ClassState::NoRoom,
             _ if is_unvouched => ClassState::Waiting,
             _ if newest > class.active_version() => ClassState::Fetching,
             Some(_) => ClassState::Current,
@@ -271,10 +304,8 @@ impl Sources<'_> {
         };
         let note = if let Some(rejection) = rejection {
             Some(rejection.reason.clone())
-        } else if let short_bytes @ 1.. = class.work.short_memory_bytes {
-            Some(format!("the newest version needs {short_bytes} bytes more memory than the limit leaves"))
-        } else if class.work.short_bytes > 0 {
-            Some(format!("the newest version needs {} bytes more than the storage cap leaves", class.work.short_bytes))
+        } else if shortage.is_some() {
+            shortage
         } else if dispute.is_some() {
             dispute
         } else if is_unvouched && target.is_some_and(|target| ages.of(class, target).is_none()) {
@@ -309,18 +340,25 @@ impl Sources<'_> {
             newest_version: (newest != Version::NONE).then_some(newest),
             missing_urgent_version: class.missing_urgent(),
             opa: class.active.iter().chain(&class.bounds).find_map(|release| release.opa.clone()),
-            progress: target.map(|target| {
-                let library = Library::of(class, &self.payloads.holdings);
-                let routes = routes::routes(&library, class, target).into_iter();
-                let usable =
-                    routes.min_by_key(|route| self.setbacks.over_memory(&library, route, self.config.memory_bytes));
-                let payloads = usable.map(|route| route.payloads).unwrap_or_default();
-                Progress {
-                    have_bytes: payloads.iter().map(|spec| self.payloads.have_bytes(spec)).sum(),
-                    total_bytes: payloads.iter().map(|spec| spec.len).sum(),
-                }
-            }),
+            progress: target.map(|target| self.progress(class, target)),
             note,
+            rollout: self.rollout_status(class, ages, now),
+        }
+    }
+
+    /// The version that the heartbeat gives for the class.
+    fn announced(&self, class: &Class) -> Version {
+        self.catalog.heartbeat.as_ref().and_then(|heartbeat| heartbeat.version_of(class.name.id())).unwrap_or_default()
+    }
+
+    fn progress(&self, class: &Class, target: &Release) -> Progress {
+        let library = Library::of(class, &self.payloads.holdings);
+        let routes = routes::routes(&library, class, target).into_iter();
+        let usable = routes.min_by_key(|route| self.setbacks.over_memory(&library, route, self.config.memory_bytes));
+        let payloads = usable.map(|route| route.payloads).unwrap_or_default();
+        Progress {
+            have_bytes: payloads.iter().map(|spec| self.payloads.have_bytes(spec)).sum(),
+            total_bytes: payloads.iter().map(|spec| spec.len).sum(),
         }
     }
 }

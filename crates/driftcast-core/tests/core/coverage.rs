@@ -1,13 +1,14 @@
 //! What a roadside unit counts of the devices that pass it.
 
-use driftcast_core::node::{Claim, Config, Counts, Coverage, Point};
+use driftcast_core::node::{Claim, Config, Counts, Coverage, Point, StageCounts};
 use driftcast_core::statement::SigningKey;
 use driftcast_core::wire::{Advert, Lacking, PeerState};
 use driftcast_core::{Timestamp, Version};
 
 use crate::rig::*;
 
-const NOBODY: Counts = Counts { current: 0, behind: 0, rejected: 0, unknown: 0 };
+const NO_STAGE: StageCounts = StageCounts { running: 0, rejected: 0, waiting: 0, outside: 0 };
+const NOBODY: Counts = Counts { current: 0, behind: 0, rejected: 0, unknown: 0, staged: NO_STAGE };
 const CURRENT: Counts = Counts { current: 1, ..NOBODY };
 const BEHIND: Counts = Counts { behind: 1, ..NOBODY };
 
@@ -63,6 +64,32 @@ fn a_device_of_the_fleet_counts_for_each_release_as_it_was_on_arrival() {
     fussy.files().has_checks = true;
     fussy.files().rejected = Some(second.release.version);
     assert_eq!(counted(&signer, all, fussy.holding(&second)), [CURRENT, CURRENT, Counts { rejected: 1, ..NOBODY }]);
+}
+
+#[test]
+fn a_passer_counts_by_its_place_in_a_stage_and_is_behind_in_none() {
+    let mut signer = Signer::new(1400, 0);
+    let [maps, list] = [("maps", Some(2 * START_MS)), ("list", None)].map(|(class, not_before_ms)| {
+        let [old, new] = ["old", "new"].map(|age| signer.whole(class, format!("{age} {class}").as_bytes(), false));
+        signer.stage([&old, &new], "group:pilot", not_before_ms)
+    });
+    let passing = |group: &str, rejected| {
+        let config = Config { groups: [group.parse().unwrap()].into(), ..Config::default() };
+        let truck = Device::with_config(&signer, 2, radio(1400), config);
+        truck.files().has_checks = true;
+        truck.files().rejected = rejected;
+        counted(&signer, [&maps[0], &list[0]], maps.iter().chain(&list).fold(truck, Device::holding))
+    };
+    let [running, rejected, waiting, outside] = [
+        StageCounts { running: 1, ..NO_STAGE },
+        StageCounts { rejected: 1, ..NO_STAGE },
+        StageCounts { waiting: 1, ..NO_STAGE },
+        StageCounts { outside: 1, ..NO_STAGE },
+    ]
+    .map(|staged| Counts { staged, ..CURRENT });
+    assert_eq!(passing("pilot", None), [waiting, running]);
+    assert_eq!(passing("pilot", Some(list[1].release.version)), [waiting, rejected]);
+    assert_eq!(passing("north", None), [outside; 2]);
 }
 
 #[test]

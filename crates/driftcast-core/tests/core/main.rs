@@ -28,6 +28,7 @@ mod reloads;
 mod reserves;
 mod rig;
 mod rollouts;
+mod schedule_clocks;
 mod stalls;
 mod stand_ins;
 mod superseding;

@@ -35,6 +35,38 @@ pub struct Advert {
     /// left out if it is 0.
     #[serde(skip)]
     pub rejected: u64,
+    /// It follows `rejected`, or is left out if the sender is in no stage.
+    #[serde(skip)]
+    pub stages: Stages,
+}
+
+/// What a device in a rollout's audience has done with the staged release.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Uptake {
+    /// It waits for the date or the bytes.
+    Waiting = 1,
+    /// The staged release is active.
+    Running = 2,
+    /// The staged release has failed its check.
+    Rejected = 3,
+}
+
+/// The sender's [`Uptake`] of each entry of a page. The low bits are in one number, and the high bits in the other.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stages([u64; 2]);
+
+impl Stages {
+    /// From the uptake of each entry, in the page's order.
+    pub fn of(uptakes: impl DoubleEndedIterator<Item = Option<Uptake>>) -> Self {
+        let codes = uptakes.rev().map(|uptake| uptake.map_or(0, |uptake| uptake as u64));
+        Self(codes.fold([0; 2], |[low, high], code| [low << 1 | code & 1, high << 1 | code >> 1]))
+    }
+
+    /// `None` if the entry has no rollout, or the sender is outside its audience.
+    pub fn at(self, place: u32) -> Option<Uptake> {
+        let [low, high] = self.0.map(|bits| bits.unbounded_shr(place) & 1);
+        [Uptake::Waiting, Uptake::Running, Uptake::Rejected].into_iter().find(|it| *it as u64 == high << 1 | low)
+    }
 }
 
 /// The delegates' heartbeats without which the sender cannot activate some class.

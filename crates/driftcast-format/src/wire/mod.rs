@@ -7,7 +7,8 @@ pub mod slice;
 use serde::Serialize;
 
 pub use self::hints::{
-    Advert, Awaited, ClassFilter, Inventory, Lacking, LeafMap, PeerState, Priority, Request, Search, Synopsis,
+    Advert, Awaited, ClassFilter, Inventory, Lacking, LeafMap, PeerState, Priority, Request, Search, Stages, Synopsis,
+    Uptake,
 };
 use crate::capsule::{self, Shard};
 use crate::encoding;
@@ -104,6 +105,7 @@ impl<'a> Part<'a> {
                             crowd,
                             awaited,
                             rejected: encoding::take(&mut body).unwrap_or(0),
+                            stages: encoding::take(&mut body).unwrap_or_default(),
                             ..advert
                         })
                     }),
@@ -160,6 +162,9 @@ impl Advert {
     /// Appends the part to a frame.
     pub fn write(&self, out: &mut Vec<u8>) {
         match (self.crowd, self.awaited) {
+            (crowd, awaited) if self.stages != Stages::default() => {
+                write_part(out, ADVERT, &(self, crowd, awaited, self.rejected, self.stages))
+            }
             (crowd, awaited) if self.rejected != 0 => write_part(out, ADVERT, &(self, crowd, awaited, self.rejected)),
             (0, None) => write_part(out, ADVERT, self),
             (crowd, None) => write_part(out, ADVERT, &(self, crowd)),
@@ -275,7 +280,7 @@ mod tests {
         write_part(
             &mut frame,
             ADVERT,
-            &(&advert, advert.crowd, advert.awaited, advert.rejected, "a field of a later format"),
+            &(&advert, advert.crowd, advert.awaited, advert.rejected, advert.stages, "a field of a later format"),
         );
         frame.extend([PADDING; 9]);
         let found: Vec<_> = parts(&frame).collect();

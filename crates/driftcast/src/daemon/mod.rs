@@ -16,10 +16,10 @@ use std::sync::mpsc::channel;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result};
-use driftcast_core::node::Config;
-use driftcast_core::statement::{Release, Trust, TrustFile};
+use driftcast_core::node::{Config, Node};
+use driftcast_core::statement::{Draw, Release, Trust, TrustFile};
 use driftcast_core::storage::Recovered;
-use driftcast_store::{BundleCheck, Paths, RealDisk, Store};
+use driftcast_store::{BundleCheck, Paths, RealDisk, Store, saved_draw};
 use tracing::warn;
 
 pub use crate::host::memory::memory_limit_bytes;
@@ -39,10 +39,19 @@ pub struct Setup {
     pub paths: Paths,
     /// The fleet's roots, from the issuer's trust file.
     pub trust: Trust,
-    /// Which classes it takes, and the room that it has.
+    /// Which classes it takes, its groups, and the room that it has. The daemon keeps a draw of its own, and ignores this one.
     pub config: Config,
     /// The links that it relays on, written as for `--link`.
     pub links: Vec<LinkSpec>,
+}
+
+/// Starts the node of the device in `paths`, with that device's draw.
+pub(crate) fn start_node(clock: &mut Clock, paths: &Paths, config: Config, recovered: Recovered) -> Result<Node> {
+    let saved = saved_draw(&RealDisk, paths);
+    let mut node =
+        clock.start_node(Config { draw: saved.unwrap_or(Draw::LAST), ..config }, recovered, getrandom::u64()?);
+    node.offer_draw(saved.unwrap_or(getrandom::u64()?.into()));
+    Ok(node)
 }
 
 /// A recovered node with its links open, which has not started to relay yet.
@@ -54,8 +63,8 @@ pub struct Daemon {
 }
 
 impl Daemon {
-    /// Opens the links, recovers the store, and saves the floor's place, the classes and the cap for the
-    /// `driftcast device` commands. A link that is refused leaves the disk untouched.
+    /// Opens the links, recovers the store, and saves the floor's place, the classes, the groups and the cap
+    /// for the `driftcast device` commands. A link that is refused leaves the disk untouched.
     pub fn open(setup: Setup) -> Result<Self> {
         Self::open_from(setup, Vec::new())
     }
@@ -90,7 +99,7 @@ impl Daemon {
         for (class, version) in fatal.iter().filter(|it| recovered.floor.versions.get(&it.0) < Some(&it.1)) {
             warn!("{class}: the daemon died while it made version {version}, and will use little memory for that now");
         }
-        let node = clock.start_node(config.clone(), Recovered { fatal, ..recovered }, getrandom::u64()?);
+        let node = start_node(&mut clock, &paths, config.clone(), Recovered { fatal, ..recovered })?;
 
         let (requests, inbox) = channel();
         let lanes = lanes::Lanes::start(store.clone(), risks, is_tight, &waker).context("cannot start threads")?;

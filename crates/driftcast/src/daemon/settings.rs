@@ -1,13 +1,15 @@
-//! The floor, classes and cap that a device was last started with.
+//! The floor, classes, groups and cap that a device was last started with.
 //!
 //! `status`, `export` and `import` act for a stopped daemon, so they must know these without being told again. A guess
 //! would evict or activate the wrong bundles.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use driftcast_core::ClassName;
 use driftcast_core::node::Config;
+use driftcast_core::statement::GroupName;
 use driftcast_store::{Paths, Summed};
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +28,9 @@ pub struct Settings {
     /// Left out, also of the checksum, where the fields above say it all.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     exactly: Option<Exactly>,
+    /// Left out likewise if there are none.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    groups: BTreeSet<GroupName>,
 }
 
 /// What a program that embeds the daemon can ask for, and no flag can.
@@ -53,6 +58,7 @@ impl Settings {
             classes: config.classes.iter().flatten().cloned().collect(),
             storage_cap_mb: storage_cap_bytes / MB,
             exactly: (!is_plain).then_some(Exactly { takes_nothing, storage_cap_bytes }),
+            groups: config.groups.clone(),
         }
     }
 
@@ -62,6 +68,7 @@ impl Settings {
         Config {
             classes: (!takes_all).then(|| self.classes.iter().cloned().collect()),
             storage_cap_bytes: exactly.map_or(self.storage_cap_mb.saturating_mul(MB), |it| it.storage_cap_bytes),
+            groups: self.groups.clone(),
             ..Config::default()
         }
     }

@@ -1,10 +1,8 @@
-//! Changing the links and the classes of a daemon that runs.
+//! Changing the links, the classes and the groups of a daemon that runs.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Result;
-use driftcast_core::ClassName;
 use driftcast_core::node::Config;
 use driftcast_store::Paths;
 
@@ -31,10 +29,14 @@ impl Tuner {
         self.handle.caller.ask(Duration::MAX, move |relay, now| relay.change_links(&links, &data, now))?
     }
 
-    /// `None` is every class.
-    pub fn change_classes(&mut self, classes: Option<BTreeSet<ClassName>>) -> Result<()> {
+    /// Takes only the classes and the groups.
+    pub fn change_bundles(&mut self, Config { classes, groups, .. }: Config) -> Result<()> {
+        self.config.groups.clone_from(&groups);
         self.config.classes.clone_from(&classes);
-        self.handle.caller.ask(Duration::MAX, |relay, now| relay.node.take_classes(now, classes))?;
+        self.handle.caller.ask(Duration::MAX, |relay, now| {
+            relay.node.join_groups(now, groups);
+            relay.node.take_classes(now, classes);
+        })?;
         self.save()
     }
 

@@ -8,16 +8,17 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use driftcast_core::ClassName;
-use driftcast_core::node::{ClassState, ClassStatus, Config, ImportReport, Status};
+use driftcast_core::node::{ClassState, ClassStatus, Config, ImportReport, RolloutState, Status};
 use driftcast_core::parcel::OpenParcel;
 use driftcast_core::statement::{Kind, Release, ReleaseBody};
 use driftcast_store::{Paths, RealDisk, Store, inspect, settle};
 
 use super::owner::{MakesFloor, as_owner};
 use super::place::{has_entries, has_floor, last_config, refuse_damaged_settings};
+use super::rollout_text::sentence;
 use super::{CarryArgs, Place};
 use crate::daemon::control::{self, Request};
-use crate::daemon::{Clock, memory_limit_bytes};
+use crate::daemon::{Clock, memory_limit_bytes, start_node};
 use crate::services::checks::{CheckArgs, Checker};
 
 pub const PATIENCE: Duration = Duration::from_secs(300);
@@ -47,6 +48,16 @@ pub fn import(args: &CarryArgs) -> Result<()> {
                 ));
             }
             None => println!("{name}: {}", outcome(class)),
+        }
+        if let Some(rollout) = &class.rollout {
+            let is_brought = brought.get(name).is_some_and(|release| release.top_version() == rollout.version);
+            let said = format!("{name}: {}", sentence(rollout));
+            match rollout.state {
+                RolloutState::Fetching | RolloutState::Rejected | RolloutState::Blocked if is_brought => {
+                    faults.push(said)
+                }
+                _ => println!("{said}"),
+            }
         }
     }
     let taken = last_config(&args.place.data).classes;
@@ -92,8 +103,12 @@ fn take_all(
 ) -> Result<(ImportReport, Status)> {
     let is_wanted = |(name, class): &(&ClassName, &ClassStatus)| {
         let is_behind = |it: &ReleaseBody| class.version < Some(it.version) && class.newest_version >= Some(it.version);
-        matches!(class.state, ClassState::Fetching | ClassState::Recovering | ClassState::NoRoom | ClassState::Disputed)
-            && brought.get(*name).is_some_and(is_behind)
+        let lacks_staged = class.rollout.iter().flat_map(|it| it.progress).any(|progress| !progress.is_complete());
+        lacks_staged
+            || matches!(
+                class.state,
+                ClassState::Fetching | ClassState::Recovering | ClassState::NoRoom | ClassState::Disputed
+            ) && brought.get(*name).is_some_and(is_behind)
     };
     let (report, mut status) = take_in(place, file, parcel.clone())?;
     let mut wanted_before = usize::MAX;
@@ -144,6 +159,7 @@ fn outcome(class: &ClassStatus) -> String {
     match (class.state, &class.note) {
         (ClassState::Current, _) => format!("version {newest} is active"),
         (ClassState::Relaying, _) => "not one of this device's classes, so only relayed".to_owned(),
+        (ClassState::Retired, _) if class.rollout.is_some() => "it has no general bundle".to_owned(),
         (ClassState::Retired, _) => "retired by the issuer".to_owned(),
         (ClassState::Empty, _) => "no version is known".to_owned(),
         (_, Some(note)) => format!("version {newest} is not active: {note}"),
@@ -178,7 +194,7 @@ fn stand_in(paths: &Paths, parcel: OpenParcel) -> Result<(ImportReport, Status)>
     let (store, recovered) = Store::open(Arc::new(RealDisk), paths, &found.state.trust, config.storage_cap_bytes)?;
     store.check_with(Checker::new(checks, &paths.data));
     let mut clock = Clock::default();
-    let (mut node, now) = (clock.start_node(config, recovered, getrandom::u64()?), clock.now());
+    let (mut node, now) = (start_node(&mut clock, paths, config, recovered)?, clock.now());
     settle(&mut node, &store, now);
     let report = node.import(now, parcel);
     settle(&mut node, &store, now);

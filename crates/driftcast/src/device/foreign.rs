@@ -13,11 +13,12 @@ use crate::daemon::settings::{self, Saved};
 
 /// What a device may have made before its store.
 const EARLY_NAMES: [&str; 2] = ["budgets", "lock"];
-const OTHER_NAMES: [&str; 17] = [
+const OTHER_NAMES: [&str; 18] = [
     "active",
     "cache",
     "checks",
     "control.sock",
+    "draw",
     "floor-storage",
     "format",
     "guests",

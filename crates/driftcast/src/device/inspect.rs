@@ -7,7 +7,7 @@ use driftcast_core::node::{ClassState, ClassStatus};
 
 use super::place::{Place, last_config};
 use crate::daemon::control::{self, Request};
-use crate::daemon::{Clock, DaemonState, Report};
+use crate::daemon::{Clock, DaemonState, Report, start_node};
 
 /// A daemon answers in under a millisecond unless it is paused or its machine is overwhelmed.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -56,9 +56,8 @@ pub fn report(place: &Place) -> Result<Report> {
 /// What a daemon would say if it were started now.
 fn from_disk(place: &Place, daemon: DaemonState) -> Result<Report> {
     let found = if daemon == DaemonState::Running { place.inspect_running() } else { place.inspect() }?;
-    let mut clock = Clock::default();
-    let (node, now) = (clock.start_node(last_config(&place.data), found.state, 0), clock.now());
-    let paths = place.paths()?;
+    let (paths, mut clock) = (place.paths()?, Clock::default());
+    let (node, now) = (start_node(&mut clock, &paths, last_config(&place.data), found.state)?, clock.now());
     let floor_trouble = found.disbelief.map(|disbelief| disbelief.explain(&paths));
     Ok(Report { storage_used_bytes: found.used_bytes, floor_trouble, ..Report::of(&node, now, daemon) })
 }

@@ -8,6 +8,7 @@ mod inspect;
 mod owner;
 mod place;
 mod ports;
+mod rollout_text;
 mod run;
 mod status;
 mod status_text;
@@ -18,6 +19,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use driftcast_core::ClassName;
+use driftcast_core::statement::GroupName;
 use driftcast_store::{Adoption, Enrolment, RealDisk, Store};
 
 pub use inspect::report;
@@ -120,6 +122,10 @@ pub struct Keep {
     /// Activate only these classes; others are still relayed if they fit [default: all]
     #[arg(long, value_name = "CLASS", value_delimiter = ',')]
     pub class: Vec<ClassName>,
+
+    /// Belong to these groups, and so activate what is published with `--stage group:NAME`
+    #[arg(long, value_name = "NAME", value_delimiter = ',')]
+    pub group: Vec<GroupName>,
 
     /// The most that the data directory and the floor may hold, in millions of bytes
     #[arg(long, value_name = "MB", default_value_t = DEFAULT_STORAGE_CAP_MB)]

@@ -43,7 +43,12 @@ pub fn has_floor(paths: &Paths) -> bool {
 impl Keep {
     pub fn config(&self) -> Config {
         let classes = (!self.class.is_empty()).then(|| self.class.iter().cloned().collect());
-        Config { classes, storage_cap_bytes: self.storage_cap_mb.saturating_mul(1_000_000), ..Config::default() }
+        Config {
+            classes,
+            groups: self.group.iter().cloned().collect(),
+            storage_cap_bytes: self.storage_cap_mb.saturating_mul(1_000_000),
+            ..Config::default()
+        }
     }
 }
 
@@ -114,7 +119,7 @@ impl Place {
 pub fn last_config(data: &Path) -> Config {
     match settings::read(data) {
         Ok(Saved::Intact(last)) => last.config(),
-        _ => Keep { class: Vec::new(), storage_cap_mb: DEFAULT_STORAGE_CAP_MB }.config(),
+        _ => Keep { class: Vec::new(), group: Vec::new(), storage_cap_mb: DEFAULT_STORAGE_CAP_MB }.config(),
     }
 }
 

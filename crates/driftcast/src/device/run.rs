@@ -50,7 +50,7 @@ fn serve(setup: Setup, newest: Vec<Release>, mut args: RunArgs, rereader: Reread
         locked(&running.tuner).change_links(links)?;
         // A new class must find its check in place.
         checker.change(new.checks.clone(), &new.keep.class);
-        locked(&running.tuner).change_classes(config.classes)?;
+        locked(&running.tuner).change_bundles(config)?;
         running.change_hooks(new.hooks.clone())?;
         drop(saved.take());
         saved = Some(remember(&new, running.handle.clone())?);

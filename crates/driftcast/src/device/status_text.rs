@@ -3,12 +3,13 @@
 use std::fmt::{self, Display, Formatter};
 
 use bytesize::ByteSize;
-use driftcast_core::node::{ClassState, ClassStatus, ClockTrust};
+use driftcast_core::node::{ClassState, ClassStatus, ClockTrust, Progress};
 
+use super::rollout_text::sentence;
 use crate::daemon::{DaemonState, HookState};
 use crate::link::TransportReport;
 use crate::services::api::Overview;
-use crate::words::span;
+use crate::words::{date, span};
 
 impl Display for Overview {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -25,6 +26,12 @@ impl Display for Overview {
         if report.daemon == DaemonState::Running {
             writeln!(f, "neighbours  {}", self.neighbours())?;
         }
+        if !status.groups.is_empty() {
+            writeln!(f, "groups      {}", Vec::from_iter(status.groups.iter().map(|name| name.as_str())).join(", "))?;
+        }
+        if let Some(share) = &status.first_stage {
+            writeln!(f, "draw        in each stage of {share} or more")?;
+        }
 
         let classes = status.classes.iter().map(|(name, class)| class_row(name.as_str(), class));
         table(
@@ -34,6 +41,10 @@ impl Display for Overview {
         )?;
         if status.classes.is_empty() {
             writeln!(f, "\nNo class has been heard of yet.")?;
+        }
+        let rollouts = status.classes.iter().filter_map(|(name, class)| Some((name, class.rollout.as_ref()?)));
+        for (index, (name, rollout)) in rollouts.enumerate() {
+            writeln!(f, "{}{name}: {}", if index == 0 { "\n" } else { "" }, sentence(rollout))?;
         }
         table(
             f,
@@ -102,6 +113,7 @@ fn class_row(name: &str, class: &ClassStatus) -> [String; 8] {
         ClassState::Rejected => "rejected",
         ClassState::Relaying => "relaying",
         ClassState::Disputed => "disputed",
+        ClassState::Retired if class.rollout.is_some() => "none yet",
         ClassState::Retired => "retired",
         ClassState::Empty => "empty",
     };
@@ -114,7 +126,7 @@ fn class_row(name: &str, class: &ClassStatus) -> [String; 8] {
         cell(age(class.confirmed_age_s, ago)),
         cell(class.newest_version),
         cell(age(class.active_since_unix_s, date)),
-        cell(class.progress.map(|progress| format!("{} of {}", size(progress.have_bytes), size(progress.total_bytes)))),
+        cell(class.progress.map(fetched)),
     ]
 }
 
@@ -146,12 +158,12 @@ fn cell(value: Option<impl Display>) -> String {
     value.map_or("-".into(), |value| value.to_string())
 }
 
-fn size(bytes: u64) -> String {
-    ByteSize(bytes).display().si().to_string()
+pub fn fetched(progress: Progress) -> String {
+    format!("{} of {}", size(progress.have_bytes), size(progress.total_bytes))
 }
 
-fn date(unix_s: f64) -> String {
-    humantime::format_rfc3339_seconds(std::time::UNIX_EPOCH + std::time::Duration::from_secs(unix_s as u64)).to_string()
+fn size(bytes: u64) -> String {
+    ByteSize(bytes).display().si().to_string()
 }
 
 fn ago(seconds: f64) -> String {

@@ -43,6 +43,7 @@ pub fn page(report: &Report) -> String {
                         (panels(report, release))
                     }
                 } @else { p { "No source has heard of a release." } }
+                @for release in &newest { (rollout(release)) }
                 ul.muted { @for caveat in report.caveats { li { (caveat) } } }
                 (list(report, "The newest release of each class", &newest))
                 (list(report, "Earlier releases", &superseded))
@@ -95,15 +96,31 @@ fn panel(title: &str, sample: &str, estimate: Option<&Estimate>, from_s: u32, ag
                     @if let Some(range) = words::range(latest) { span.muted { " · range " (range) } }
                     @if latest.age_s < age_s { b { " · as of " (span((age_s - latest.age_s).into())) " ago" } }
                 }
-                (bar(latest.counts))
-                p.key {
-                    @for (class, label, count) in kinds(latest.counts) {
-                        span { i class=(class) {} (number(count)) " " (label) }
-                    }
-                }
+                (bar(&kinds(latest.counts)))
+                (key(&kinds(latest.counts)))
                 p { "Time to 99%: " b { (words::time_to_99(estimate)) } }
                 (chart(&estimate.curve, from_s, age_s))
             } @else { p.muted { "None were counted, so nothing is known." } }
+        }
+    }
+}
+
+fn rollout(release: &ReleaseReport) -> Markup {
+    let Some(staged) = &release.staged else { return html! {} };
+    html! {
+        section.headline {
+            h2 { b { (release.class.as_str()) } " " span.muted { (words::terms(staged)) } }
+            div.panels {
+                @for (title, estimate) in [("Connected trucks", &release.guests), ("Passers-by", &release.passers)] {
+                    div {
+                        h3 { (title) }
+                        @if let Some(kinds) = estimate.as_ref().map(|it| words::uptakes(it.latest.counts)) {
+                            (bar(&kinds)) (key(&kinds))
+                        } @else { p.muted { "None were counted, so nothing is known." } }
+                    }
+                }
+            }
+            p.muted { "Version " (staged.version.0) ". A truck whose program knows no stages counts as outside." }
         }
     }
 }
@@ -126,8 +143,12 @@ fn kinds(counts: Counts) -> [(&'static str, &'static str, u32); 4] {
     ]
 }
 
-fn bar(counts: Counts) -> Markup {
-    let parts = kinds(counts).into_iter().filter(|(_, _, count)| *count > 0);
+fn key(kinds: &[(&str, &str, u32)]) -> Markup {
+    html! { p.key { @for (class, label, count) in kinds { span { i class=(class) {} (number(*count)) " " (label) } } } }
+}
+
+fn bar(kinds: &[(&str, &str, u32)]) -> Markup {
+    let parts = kinds.iter().filter(|(_, _, count)| *count > 0);
     html! { span.bar { @for (class, _, count) in parts { i class=(class) style={ "flex:" (count) } {} } } }
 }
 
@@ -157,7 +178,7 @@ fn cell(estimate: Option<&Estimate>) -> Markup {
         span {
             b class=(tone(latest)) { (percent(latest.share)) } " of " (number(latest.sample))
             @if latest.counts.rejected > 0 { b.bad { " · " (number(latest.counts.rejected)) " rejected" } }
-            (bar(latest.counts))
+            (bar(&kinds(latest.counts)))
         }
     }
 }

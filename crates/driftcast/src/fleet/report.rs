@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use driftcast_core::node::{Counts, Coverage, ReleaseCoverage};
+use driftcast_core::node::{Counts, Coverage, ReleaseCoverage, StagedCoverage};
 use driftcast_core::statement::{Release, TrustFile};
 use driftcast_core::{ClassName, Version};
 use serde::Serialize;
@@ -56,6 +56,9 @@ pub struct ReleaseReport {
     pub age_s: u32,
     pub guests: Option<Estimate>,
     pub passers: Option<Estimate>,
+    /// The staged release beside it, unless a later release has ended that rollout.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub staged: Option<StagedCoverage>,
 }
 
 impl Report {
@@ -151,7 +154,19 @@ impl ReleaseReport {
         let others = counted.iter().filter(|source| is_left_out || !has_counts(source));
         let others = others.map(|source| inferred_guests(source, release)).sum();
         let (guests, passers) = (Estimate::of_guests(parts, others, age_s), Estimate::of_passers(&by_age, age_s));
-        Self { class: class.clone(), version, is_urgent, is_newest, is_left_out, issued_unix_s, age_s, guests, passers }
+        let staged = release.staged.clone().filter(|_| is_newest);
+        Self {
+            class: class.clone(),
+            version,
+            is_urgent,
+            is_newest,
+            is_left_out,
+            issued_unix_s,
+            age_s,
+            guests,
+            passers,
+            staged,
+        }
     }
 }
 

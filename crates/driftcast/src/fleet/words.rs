@@ -1,10 +1,12 @@
 //! A report's figures in words, for the page and the terminal.
 
+use driftcast_core::node::{Counts, StageCounts, StagedCoverage};
+
 use super::estimate::Estimate;
 use super::forecast::TimeTo99;
 use super::moment::Moment;
 use super::report::{ReleaseReport, Report};
-use crate::words::span;
+use crate::words::{date, span};
 
 pub const LEFT_OUT: &str = "A later release was signed without this one's revocation; see `driftcast issuer status`.";
 
@@ -55,11 +57,40 @@ pub fn summary(report: &Report) -> String {
         let (urgent, age) = (if release.is_urgent { ", urgent" } else { "" }, span(release.age_s.into()));
         text += &format!("{} {}{urgent}, {age} old\n", release.class, release.version);
         text.extend(release.is_left_out.then(|| format!("  {LEFT_OUT}\n")));
-        for (name, estimate) in [("connected: ", &release.guests), ("passers-by:", &release.passers)] {
+        let groups = [("connected: ", &release.guests), ("passers-by:", &release.passers)];
+        for (name, estimate) in groups {
             text += &format!("  {name} {}\n", estimate.as_ref().map_or("none counted".into(), line));
+        }
+        if let Some(staged) = &release.staged {
+            text += &format!("{} {}, {}\n", release.class, staged.version, terms(staged));
+            for (name, estimate) in groups {
+                let counts = estimate
+                    .as_ref()
+                    .map(|it| uptakes(it.latest.counts).map(|(_, label, count)| format!("{} {label}", number(count))));
+                text += &format!("  {name} {}\n", counts.map_or("none counted".into(), |counts| counts.join(", ")));
+            }
         }
     }
     text + &report.caveats[..3].join("\n") + "\n"
+}
+
+/// A source may have put anything in the stage, so that is escaped for the terminal.
+pub fn terms(staged: &StagedCoverage) -> String {
+    let from = staged.not_before_unix_s.map(|unix_s| format!(" from {}", date(unix_s as f64)));
+    format!("staged for {}{}", staged.stage.escape_default(), from.unwrap_or_default())
+}
+
+/// The style, label and count of each way to stand towards a staged release.
+pub fn uptakes(counts: Counts) -> [(&'static str, &'static str, u32); 5] {
+    let StageCounts { running, rejected, waiting, outside } = counts.staged;
+    let unknown = counts.total().saturating_sub(counts.staged.total()).try_into().unwrap_or(u32::MAX);
+    [
+        ("current", "run it", running),
+        ("rejected", "rejected it", rejected),
+        ("behind", "wait for it", waiting),
+        ("outside", "outside the stage", outside),
+        ("unknown", "unknown", unknown),
+    ]
 }
 
 fn line(estimate: &Estimate) -> String {

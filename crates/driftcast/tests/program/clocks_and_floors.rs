@@ -8,28 +8,28 @@ use std::time::Instant;
 use crate::support::{Device, Fleet, Process, address, fails, succeeds, udp, wait_until};
 
 /// A file that holds by how many seconds libfaketime moves a program's wall clock.
-struct FakeClock(PathBuf);
+pub struct FakeClock(PathBuf);
 
 impl FakeClock {
-    fn new(fleet: &Fleet, name: &str, error_s: i64) -> Self {
+    pub fn new(fleet: &Fleet, name: &str, error_s: i64) -> Self {
         let clock = Self(fleet.path(name));
         clock.set(error_s);
         clock
     }
 
-    fn set(&self, error_s: i64) {
+    pub fn set(&self, error_s: i64) {
         fs::write(self.0.with_extension("new"), format!("{error_s:+}\n")).unwrap();
         fs::rename(self.0.with_extension("new"), &self.0).unwrap();
     }
 
-    fn moves<'a>(&self, command: &'a mut Command) -> &'a mut Command {
+    pub fn moves<'a>(&self, command: &'a mut Command) -> &'a mut Command {
         let library = format!("/usr/lib/{}-linux-gnu/faketime/libfaketimeMT.so.1", std::env::consts::ARCH);
         assert!(fs::exists(&library).unwrap(), "install faketime");
         command.env("LD_PRELOAD", library).env("FAKETIME_TIMESTAMP_FILE", &self.0);
         command.env("FAKETIME_NO_CACHE", "1").env("FAKETIME_DONT_FAKE_MONOTONIC", "1")
     }
 
-    fn start(&self, device: &Device, link: &str) -> Process {
+    pub fn start(&self, device: &Device, link: &str) -> Process {
         let mut command = device.command("run");
         self.moves(command.arg("--trust").arg(&device.trust).args(["--link", link]));
         let daemon = Process::spawn(&mut command, device.data.with_extension("log"));
@@ -38,7 +38,7 @@ impl FakeClock {
     }
 }
 
-fn export(fleet: &Fleet, name: &str) -> PathBuf {
+pub fn export(fleet: &Fleet, name: &str) -> PathBuf {
     succeeds(fleet.issuer("export").arg(fleet.path(name)));
     fleet.path(name)
 }

@@ -5,7 +5,10 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 
 use super::counts::{ReleaseCoverage, Stance};
-use crate::wire::{self, Advert, Inventory, Part};
+use super::uptake;
+use crate::node::catalog::Class;
+use crate::node::plan::Setbacks;
+use crate::wire::{self, Advert, Inventory, Part, Uptake};
 use crate::{ClassId, Version, encoding};
 
 /// A device names at most this many gaps.
@@ -14,6 +17,10 @@ const MAX_GAPS: usize = 4;
 const MAX_DIGESTS: usize = 64;
 /// The part of a digest that a keepalive has room for.
 const DIGEST_MASK: u32 = 0xff_ffff;
+/// These stand in a gap for the rejected version, and say that the device is in the class's stage: with all that it may
+/// activate, or still fetching. No release has such a version, so a gateway that knows no stages sees no rejection.
+const IN_STAGE: Version = Version(1);
+const BEHIND_IN_STAGE: Version = Version(2);
 
 /// The digests that a node has had lately. Each has a *serial*, which counts from 1.
 #[derive(Clone, Default)]
@@ -37,17 +44,39 @@ impl Digests {
     }
 }
 
-/// A class whose newest known release is not active on a device.
+/// A class whose newest known release is not active on a device, or whose stage the device is in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Gap {
     class: ClassId,
     /// `None` if an advert shows only that no urgent version is lacking.
     active: Option<Version>,
-    /// The version that has failed the device's check, if any.
+    /// The version that has failed the device's check, if any. See also [`IN_STAGE`].
     rejected: Version,
 }
 
 impl Gap {
+    pub(in crate::node) fn of_class(class: &Class, setbacks: &Setbacks) -> Option<Self> {
+        let newest = class.newest.as_ref().filter(|_| class.takes)?;
+        let is_behind = newest.version > class.active_version();
+        let rejected = match uptake::of(class, setbacks) {
+            None if !is_behind => return None,
+            Some(Uptake::Rejected) => newest.top_version(),
+            _ if is_behind && setbacks.rejection(newest).is_some() => newest.version,
+            Some(_) if is_behind || class.targets().next().is_some() => BEHIND_IN_STAGE,
+            Some(_) => IN_STAGE,
+            None => Version::NONE,
+        };
+        Some(Self { class: class.name.id(), active: Some(class.active_version()), rejected })
+    }
+
+    fn is_only_stage(&self) -> bool {
+        self.rejected == IN_STAGE
+    }
+
+    fn is_rejection(&self) -> bool {
+        self.rejected > BEHIND_IN_STAGE
+    }
+
     /// The gaps that an advert's page shows.
     pub(super) fn on_page(advert: &Advert, page: &Inventory) -> impl Iterator<Item = Self> {
         let ungiven = (0..u64::BITS).zip(&page.newest).filter(|(place, _)| page.gives >> place & 1 == 0);
@@ -94,22 +123,27 @@ pub struct Gaps {
 }
 
 impl Gaps {
-    /// Each gap is a class, its active and rejected versions, and whether it lacks an urgent one.
-    pub(in crate::node) fn new(mut all: Vec<(ClassId, Version, Version, bool)>) -> Self {
-        all.sort_by_key(|&(_, _, rejected, lacks_urgent)| (!lacks_urgent, rejected == Version::NONE));
-        let rest = all.get(MAX_GAPS).map_or(Rest::Newest, |it| if it.3 { Rest::Unknown } else { Rest::UrgentVersions });
-        let gap = |(class, active, rejected, _)| Gap { class, active: Some(active), rejected };
-        Self { named: all.into_iter().take(MAX_GAPS).map(gap).collect(), rest }
+    /// Each gap comes with whether it lacks an urgent version.
+    pub(in crate::node) fn new(mut all: Vec<(Gap, bool)>) -> Self {
+        all.sort_by_key(|(gap, lacks_urgent)| (!lacks_urgent, !gap.is_rejection(), gap.is_only_stage()));
+        let unnamed = all.get(MAX_GAPS).filter(|(gap, _)| !gap.is_only_stage());
+        let rest = unnamed.map_or(Rest::Newest, |it| if it.1 { Rest::Unknown } else { Rest::UrgentVersions });
+        Self { named: all.into_iter().take(MAX_GAPS).map(|(gap, _)| gap).collect(), rest }
     }
 
-    /// Whether every release that the device knows and takes is active.
+    /// Whether there is nothing to tell: the device is [current](Self::is_current), and in no stage.
     pub fn is_empty(&self) -> bool {
         self.named.is_empty() && self.rest == Rest::Newest
     }
 
+    /// Whether every release that the device knows and may activate is active.
+    pub fn is_current(&self) -> bool {
+        self.named.iter().all(Gap::is_only_stage) && self.rest == Rest::Newest
+    }
+
     /// Whether a release has failed the device's check.
     pub fn has_rejection(&self) -> bool {
-        self.named.iter().any(|gap| gap.rejected != Version::NONE)
+        self.named.iter().any(Gap::is_rejection)
     }
 
     /// Appends them to a frame.
@@ -123,12 +157,18 @@ impl Gaps {
     }
 
     fn of(&self, class: ClassId) -> Option<&Gap> {
-        self.named.iter().find(|gap| gap.is_of(class))
+        self.named.iter().find(|gap| gap.is_of(class) && !gap.is_only_stage())
+    }
+
+    /// What they say of stages alone. An advert of a wire says nothing of those, so this outlasts it.
+    fn stages(&self) -> impl Iterator<Item = Gap> {
+        let in_stage = self.named.iter().filter(|gap| [IN_STAGE, BEHIND_IN_STAGE].contains(&gap.rejected));
+        in_stage.map(|gap| Gap { rejected: IN_STAGE, ..*gap })
     }
 
     /// What follows from an advert that is not current. A wire's advert names no rejection, so those are kept.
     fn after(&self, advert: &Advert) -> Self {
-        let rejected = self.named.iter().copied().filter(|gap| gap.rejected != Version::NONE);
+        let rejected = self.named.iter().copied().filter(Gap::is_rejection);
         let lacking =
             advert.lacking.iter().map(|it| Gap { class: it.class, active: Some(it.active), rejected: Version::NONE });
         let rest = match &advert.inventory {
@@ -143,6 +183,8 @@ impl Gaps {
                 None => gaps.rest = gaps.rest.min(gap.active.map_or(Rest::UrgentVersions, |_| Rest::Unknown)),
             }
         }
+        let stages = self.stages().filter(|stage| gaps.of(stage.class).is_none());
+        gaps.named.extend(Vec::from_iter(stages.take(MAX_GAPS - gaps.named.len())));
         gaps
     }
 }
@@ -205,7 +247,7 @@ impl Claim {
             return;
         }
         self.hear_digest(digests, digest);
-        let has_named = !self.gaps.named.is_empty();
+        let has_named = !self.gaps.named.iter().all(Gap::is_only_stage);
         // An advert without a page shows the gaps that lack an urgent version, and of the others only that one is left.
         let is_still_shown = |gap: &Gap| match gap.active {
             Some(_) => advert.lacking.iter().any(|lacking| gap.is_of(lacking.class)),
@@ -218,9 +260,29 @@ impl Claim {
         if advert.is_current {
             // A device that disputes a release calls itself current too, so one that has told of gaps is asked again.
             self.is_inferred = has_named && !self.is_inferred;
-            self.gaps = Gaps { named: Vec::new(), rest: Rest::Newest };
+            self.gaps = Gaps { named: self.gaps.stages().collect(), rest: Rest::Newest };
         } else if !adds_nothing {
             (self.gaps, self.is_inferred) = (self.gaps.after(advert), true);
+        }
+    }
+
+    /// The guest's uptake of the staged release of `release`, or `None` if it has not said enough. For `serials`, see
+    /// [`Self::stance`].
+    pub(super) fn uptake(
+        &self,
+        release: &ReleaseCoverage,
+        class: ClassId,
+        serials: (u32, u32),
+    ) -> Option<Option<Uptake>> {
+        let staged = release.staged.as_ref()?.version;
+        match self.gaps.named.iter().find(|gap| gap.is_of(class)) {
+            Some(gap) if gap.active == Some(staged) => Some(Some(Uptake::Running)),
+            Some(gap) if gap.rejected == staged => Some(Some(Uptake::Rejected)),
+            _ if !(serials.0..serials.1).contains(&self.serial) => None,
+            Some(gap) if gap.is_rejection() => None,
+            Some(gap) if gap.rejected != Version::NONE => Some(Some(Uptake::Waiting)),
+            None if self.gaps.named.len() == MAX_GAPS => None,
+            _ => (!self.is_unsure()).then_some(None),
         }
     }
 

@@ -6,6 +6,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::statement::ReleaseBody;
+use crate::wire::Uptake;
 use crate::{ClassName, Version};
 
 /// Passers-by are judged over the last eighth of a release's age, or this long if that is more.
@@ -51,6 +52,20 @@ pub struct ReleaseCoverage {
     pub guests: Vec<Point>,
     /// The devices that came within radio range during each step, as they were on arrival.
     pub passers: Vec<Point>,
+    /// The staged release that its statement has too, which [`Counts::staged`] is about.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub staged: Option<StagedCoverage>,
+}
+
+/// A staged release and its terms.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StagedCoverage {
+    /// Its version.
+    pub version: Version,
+    /// Whom it is for, as `--stage` would give it.
+    pub stage: String,
+    /// The date before which no device activates it.
+    pub not_before_unix_s: Option<u64>,
 }
 
 impl ReleaseCoverage {
@@ -65,6 +80,11 @@ impl ReleaseCoverage {
             age_s: 0,
             guests: Vec::new(),
             passers: Vec::new(),
+            staged: release.rollout.as_ref().map(|rollout| StagedCoverage {
+                version: release.top_version(),
+                stage: rollout.terms.audience.to_string(),
+                not_before_unix_s: rollout.terms.not_before.map(|date| date.unix_ms() as u64 / 1_000),
+            }),
         }
     }
 
@@ -117,6 +137,33 @@ pub struct Counts {
     pub rejected: u32,
     /// They have not said enough.
     pub unknown: u32,
+    /// The same devices, by how they stand towards its staged release.
+    #[serde(default, skip_serializing_if = "StageCounts::is_empty")]
+    pub staged: StageCounts,
+}
+
+/// How many devices stand each way towards a staged release. Those that have not said enough are left out.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StageCounts {
+    /// It is active.
+    pub running: u32,
+    /// It has failed their check.
+    pub rejected: u32,
+    /// They are in its stage, and wait for the date or the bytes.
+    pub waiting: u32,
+    /// They are outside its stage, or their program knows no stages.
+    pub outside: u32,
+}
+
+impl StageCounts {
+    fn is_empty(&self) -> bool {
+        self.total() == 0
+    }
+
+    /// All that have said enough.
+    pub fn total(self) -> u64 {
+        [self.running, self.rejected, self.waiting, self.outside].into_iter().map(u64::from).sum()
+    }
 }
 
 /// How one device stands towards a release. Each is a field of [`Counts`].
@@ -132,6 +179,18 @@ impl Counts {
     /// All four together.
     pub fn total(self) -> u64 {
         [self.current, self.behind, self.rejected, self.unknown].into_iter().map(u64::from).sum()
+    }
+
+    /// Adds to [`Self::staged`]. Devices with no uptake are outside the stage.
+    pub(super) fn with_uptake(mut self, uptake: Option<Uptake>, devices: u32) -> Self {
+        let count = match uptake {
+            Some(Uptake::Running) => &mut self.staged.running,
+            Some(Uptake::Rejected) => &mut self.staged.rejected,
+            Some(Uptake::Waiting) => &mut self.staged.waiting,
+            None => &mut self.staged.outside,
+        };
+        *count = count.saturating_add(devices);
+        self
     }
 
     pub(super) fn with(mut self, stance: Stance, devices: u32) -> Self {
@@ -153,6 +212,10 @@ impl Sum for Counts {
                 .with(Stance::Behind, more.behind)
                 .with(Stance::Rejected, more.rejected)
                 .with(Stance::Unknown, more.unknown)
+                .with_uptake(Some(Uptake::Running), more.staged.running)
+                .with_uptake(Some(Uptake::Rejected), more.staged.rejected)
+                .with_uptake(Some(Uptake::Waiting), more.staged.waiting)
+                .with_uptake(None, more.staged.outside)
         })
     }
 }

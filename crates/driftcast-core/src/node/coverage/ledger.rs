@@ -6,7 +6,7 @@ use super::claim::{Claim, Digests, Gap};
 use super::counts::{Counts, Coverage, Point, ReleaseCoverage, Stance};
 use crate::node::catalog::{Catalog, Class};
 use crate::statement::Release;
-use crate::wire::{Advert, Inventory};
+use crate::wire::{Advert, Inventory, Uptake};
 use crate::{ClassId, Uptime, Version};
 
 /// This many releases are kept beside each class's newest, and its newest urgent one.
@@ -85,9 +85,19 @@ impl Entry {
         }
     }
 
+    /// As [`Claim::uptake`]. Only a page shows it.
+    fn uptake_on(&self, advert: &Advert) -> Option<Option<Uptake>> {
+        let page = advert.inventory.as_ref().filter(|_| self.counted.staged.is_some())?;
+        let place = page.newest.iter().position(|entry| *entry == (self.class, self.counted.version))?;
+        Some(advert.stages.at(place as u32))
+    }
+
     /// The guests' point just now, unless their counts are what they last were.
     fn guests(&self, now: Uptime, claims: &BTreeMap<Claim, u32>) -> Option<Point> {
-        let add = |counts: Counts, (claim, guests): (_, &u32)| counts.with(self.stance_of(claim), *guests);
+        let add = |counts: Counts, (claim, guests): (&Claim, &u32)| {
+            let counts = counts.with(self.stance_of(claim), *guests);
+            claim.uptake(&self.counted, self.class, self.serials).map_or(counts, |it| counts.with_uptake(it, *guests))
+        };
         let counts = claims.iter().fold(Counts::default(), add);
         let has_changed = self.counted.guests.last().is_none_or(|last| last.counts != counts);
         has_changed.then(|| Point { age_s: self.step_s(now), counts })
@@ -161,9 +171,11 @@ impl Ledger {
                 Some(_) => continue,
                 None => entry.stance_of(&claim),
             };
+            let uptake = entry.uptake_on(advert);
             let (age_s, passers) = (entry.step_s(now), &mut entry.counted.passers);
             let before = passers.pop_if(|last| last.age_s == age_s).map(|last| last.counts);
-            passers.push(Point { age_s, counts: before.unwrap_or_default().with(stance, 1) });
+            let counts = before.unwrap_or_default().with(stance, 1);
+            passers.push(Point { age_s, counts: uptake.map_or(counts, |uptake| counts.with_uptake(uptake, 1)) });
         }
     }
 

@@ -3,7 +3,8 @@
 mod claim;
 mod counts;
 mod ledger;
+mod uptake;
 
-pub use self::claim::{Claim, Digests, Gaps};
-pub use self::counts::{Counts, Coverage, Point, ReleaseCoverage};
+pub use self::claim::{Claim, Digests, Gap, Gaps};
+pub use self::counts::{Counts, Coverage, Point, ReleaseCoverage, StageCounts, StagedCoverage};
 pub use self::ledger::Ledger;

@@ -33,7 +33,7 @@ use crate::parcel::{Candidate, ParcelPayload};
 use crate::payload::{
     CODEC_LINEAR, MerkleCap, Node, PayloadId, PayloadSpec, SUBTREE_HEIGHT, SUBTREE_LEAVES, Span, Subtree,
 };
-use crate::statement::{Release, Trust};
+use crate::statement::{Draw, Release, Trust};
 use crate::storage::{Cached, Draft, Key, RisenFloor, Storage, StorageError, VerifiedBundle};
 use crate::{ClassName, Uptime, Version, cancel, memo};
 
@@ -113,6 +113,7 @@ pub enum Task {
     ReadOut(PayloadSpec),
     SaveTrust(Trust),
     SaveClock(Bytes),
+    KeepDraw(Draw),
     Solve(Solve),
     Seal(Box<Seal>),
     Index(PayloadSpec),
@@ -175,6 +176,8 @@ pub enum Outcome {
     ReadOut(PayloadId, Candidate),
     Removed(Key, Result<(), StorageError>),
     TrustSaved(u32, Result<(), StorageError>),
+    /// The draw that was offered, and the one that the store has.
+    DrawKept(Draw, Result<Draw, StorageError>),
     Solved {
         id: PayloadId,
         block: u32,
@@ -333,7 +336,7 @@ impl Task {
             }
             Self::Fountain(work) => work.measure(),
             Self::Sync => (JobKind::Write, 0),
-            Self::SaveTrust(_) => (JobKind::Write, 1024),
+            Self::SaveTrust(_) | Self::KeepDraw(_) => (JobKind::Write, 1024),
             Self::Remove(_) | Self::Tidy(_) | Self::Discard(_) => (JobKind::Remove, 0),
             Self::ReadOut(spec) => (JobKind::Remove, spec.len),
             Self::Solve(solve) => (JobKind::Solve, solve.work_bytes()),
@@ -419,6 +422,7 @@ impl Task {
                 Outcome::ReadOut(spec.id, ParcelPayload { bytes, merkle_cap: None }.into())
             }),
             Self::SaveTrust(trust) => Outcome::TrustSaved(trust.epoch(), storage.save_trust(&trust)),
+            Self::KeepDraw(fresh) => Outcome::DrawKept(fresh, storage.keep_draw(fresh)),
             Self::SaveClock(bytes) => {
                 // It is only a spare, and the next start tries again.
                 let _ = storage.save_clock(bytes);

@@ -329,6 +329,7 @@ fn priority(task: &Task, urgency: &impl Urgency) -> Priority {
         | Task::Tidy(_)
         | Task::Discard(_)
         | Task::SaveTrust(_)
+        | Task::KeepDraw(_)
         | Task::Write(Key::Release(..), _) => {
             return Priority::Prerequisite;
         }

@@ -72,6 +72,7 @@ impl State {
                 }
             }
             Outcome::ReadOut(id, bytes) => self.sheltered.fill(id, bytes),
+            Outcome::DrawKept(fresh, result) => self.draw_kept(uptime, fresh, result),
             Outcome::TrustSaved(epoch, Ok(())) => self.files.saved_epoch = epoch,
             Outcome::TrustSaved(_, Err(error)) => {
                 if let StorageError::NoRoom(_) = error {

@@ -1,6 +1,7 @@
 //! Everything that a node knows apart from its links. It owns the parts, and hands each only what it needs.
 
 mod activate;
+mod draw;
 mod endings;
 mod finish;
 mod fountain;
@@ -53,6 +54,7 @@ pub struct State {
     collector: Collector,
     pub spring: Spring,
     files: Files,
+    fresh_draw: Option<draw::FreshDraw>,
     setbacks: Setbacks,
     vain_writes: VainWrites,
     upkeep: Upkeep,
@@ -125,6 +127,7 @@ impl State {
             payloads,
             mints,
             files,
+            fresh_draw: None,
             setbacks,
             vain_writes,
             upkeep,

@@ -53,6 +53,7 @@ impl State {
             self.payloads.remove(id, &mut self.agenda);
         }
         self.files.save_releases(now.uptime, &self.catalog, &mut self.agenda);
+        self.keep_draw_if_needed();
         let partial: Vec<_> = admitted.into_values().filter(|(spec, _)| !self.payloads.is_whole(spec.id)).collect();
         partial.iter().for_each(|(spec, class)| self.pursue(now, spec, *class));
         roomless.values().for_each(|spec| _ = self.payloads.begin(spec));

@@ -3,7 +3,7 @@
 use driftcast_core::node::{ClassStatus, Config, Job, Lane, LinkConfig, LinkId, Node};
 use driftcast_core::statement::*;
 use driftcast_core::storage::{Key, Recovered, Storage};
-use driftcast_core::{ClassName, Now, Uptime, Version, wire};
+use driftcast_core::{Boot, ClassName, Now, Uptime, Version, wire};
 
 use super::signer::{Published, Signer};
 use super::store::{Files, Memory};
@@ -20,6 +20,8 @@ pub struct Device {
     pub config: Config,
     /// What its next start is told that it died in.
     pub fatal: Vec<(ClassName, Version)>,
+    /// The boot that its next start is in.
+    pub boot: Boot,
     link_config: LinkConfig,
     seed: u64,
 }
@@ -47,6 +49,7 @@ impl Device {
             is_overloaded: false,
             config,
             fatal: Vec::new(),
+            boot: Boot::default(),
             link_config,
             seed,
         }
@@ -61,7 +64,8 @@ impl Device {
     /// Starts again from what is on its disk, without warning.
     pub fn restart(&mut self) {
         let (trust, files) = (self.node.trust().clone(), self.disk.0.lock().unwrap());
-        let mut recovered = Recovered { fatal: self.fatal.clone(), ..Recovered::enrolled(trust.clone()) };
+        let mut recovered =
+            Recovered { fatal: self.fatal.clone(), boot: self.boot, ..Recovered::enrolled(trust.clone()) };
         (recovered.floor.enrolled, recovered.floor.versions) = (self.is_enrolled, files.floor.clone());
         recovered.active = files.active.values().map(|active| active.0.clone()).collect();
         for (key, bytes) in &files.objects {

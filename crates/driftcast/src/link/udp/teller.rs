@@ -25,7 +25,7 @@ impl Teller {
     pub fn news(&self, gaps: impl FnOnce() -> Gaps) -> Option<bool> {
         let told = self.sent.as_ref().or(self.heard.as_ref());
         let gaps = self.is_counted.then(gaps).filter(|gaps| told != Some(gaps))?;
-        Some(gaps.has_rejection() || (gaps.is_empty() && !self.is_owed))
+        Some(gaps.has_rejection() || (gaps.is_current() && !self.is_owed))
     }
 
     /// What to tell with the keepalive that is being sent.
@@ -38,7 +38,7 @@ impl Teller {
 
     /// What to tell with an acknowledgement, which would otherwise mean that the release is about to be active.
     pub fn acknowledge(&mut self, gaps_if_fetching: impl FnOnce() -> Option<Gaps>) -> Option<Gaps> {
-        let gaps = self.is_counted.then(gaps_if_fetching)?.filter(|gaps| !gaps.is_empty())?;
+        let gaps = self.is_counted.then(gaps_if_fetching)?.filter(|gaps| !gaps.is_current())?;
         (self.sent, self.heard, self.is_owed) = (None, None, false);
         Some(gaps)
     }
@@ -46,7 +46,7 @@ impl Teller {
     /// The gateway reads the node's adverts too, and the node does not always send one when its last gap closes.
     pub fn note_frame(&mut self, frame: &[u8], gaps: impl FnOnce() -> Gaps) {
         let Some(Part::Advert(advert)) = self.is_counted.then(|| parts(frame).nth(1)).flatten() else { return };
-        if advert.is_current != self.sent.as_ref().or(self.heard.as_ref()).is_some_and(Gaps::is_empty) {
+        if advert.is_current != self.sent.as_ref().or(self.heard.as_ref()).is_some_and(Gaps::is_current) {
             (self.sent, self.heard) = (None, advert.is_current.then(gaps).filter(Gaps::is_empty));
             // The advert may be lost.
             self.is_owed = advert.is_current;

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use driftcast_core::node::{ClassState, ClassStatus, Counts, Coverage, Point};
+use driftcast_core::node::{
+    ClassState, ClassStatus, Counts, Coverage, Point, RolloutState, RolloutStatus, StageCounts,
+};
 use prometheus::{CounterVec, GaugeVec, Opts, Registry, Result, TextEncoder};
 
 use super::overview::Overview;
@@ -59,6 +61,21 @@ const CLASS: &[Column<ClassStatus>] = &[
     }),
 ];
 
+const ROLLOUT: &[Column<RolloutStatus>] = &[
+    ("staged_version", "The class's staged or scheduled version", |it| Some(it.version.0 as f64)),
+    ("staged_for_device", "1 if the device is in its stage", |it| Some(it.is_in_stage.into())),
+    ("staged_active", "1 if it is active", |it| Some((it.state == RolloutState::Active).into())),
+    ("staged_blocked", "1 if it failed its check or cannot be taken", |it| Some(it.note.is_some().into())),
+    ("staged_not_before_seconds", "Its date, in Unix time", |it| it.not_before_unix_s),
+    ("staged_due_in_seconds", "The most that the device will still wait for that date", |it| it.due_in_s),
+    ("staged_awaits_time", "1 if the date may have come, but no trusted time shows that", |it| {
+        Some((it.state == RolloutState::AwaitsTime).into())
+    }),
+    ("staged_missing_bytes", "Bytes still to fetch for it", |it| {
+        it.progress.map(|progress| progress.total_bytes.saturating_sub(progress.have_bytes) as f64)
+    }),
+];
+
 const LINK: &[Column<TransportReport>] = &[
     ("link_up", "1 if the socket or port is open", |link| Some(link.up.into())),
     ("link_peers", "The places that frames can be sent to", |link| Some(link.peers as f64)),
@@ -79,6 +96,12 @@ const COUNTS: &[Column<Counts>] = &[
     ("coverage_sample", "All the devices that were counted", |counts| Some(counts.total() as f64)),
 ];
 
+const STAGE_COUNTS: &[Column<StageCounts>] = &[
+    ("coverage_staged_running", "Devices that run the class's staged release", |counts| Some(counts.running.into())),
+    ("coverage_staged_rejected", "Devices whose check has rejected it", |counts| Some(counts.rejected.into())),
+    ("coverage_staged_waiting", "Other devices in its stage", |counts| Some(counts.waiting.into())),
+];
+
 pub fn render(overview: &Overview, coverage: Option<&Coverage>) -> Result<String> {
     let (page, report) = (Page(Registry::new()), &overview.report);
     page.add(
@@ -93,6 +116,15 @@ pub fn render(overview: &Overview, coverage: Option<&Coverage>) -> Result<String
     for (name, help, value) in CLASS {
         let rows = overview.taken_classes().filter_map(|(class, status)| Some(([class.as_str()], value(status)?)));
         page.add(name, help, ["class"], rows)?;
+    }
+    for (name, help, value) in ROLLOUT {
+        let rows = overview.report.status.classes.iter();
+        page.add(
+            name,
+            help,
+            ["class"],
+            rows.filter_map(|(class, it)| Some(([class.as_str()], value(it.rollout.as_ref()?)?))),
+        )?;
     }
     for (name, help, value) in LINK {
         page.add(
@@ -130,6 +162,10 @@ pub fn render(overview: &Overview, coverage: Option<&Coverage>) -> Result<String
     let groups = Vec::from_iter(groups.filter(|(_, counts)| counts.total() > 0));
     for (name, help, value) in COUNTS {
         page.add(name, help, ["class", "group"], groups.iter().filter_map(|(row, it)| Some((*row, value(it)?))))?;
+    }
+    for (name, help, value) in STAGE_COUNTS {
+        let staged = groups.iter().filter(|([class, _], _)| newest[class].staged.is_some());
+        page.add(name, help, ["class", "group"], staged.filter_map(|(row, it)| Some((*row, value(&it.staged)?))))?;
     }
     let refusals = report.counters.refused.iter().map(|(reason, _, count)| ([reason], count as f64));
     page.add("refused_total", "Frames, statements and symbols that were dropped, by reason", ["reason"], refusals)?;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use driftcast_core::node::{ClassState, ClassStatus};
+use driftcast_core::node::{ClassState, ClassStatus, RolloutState};
 use driftcast_core::{ClassName, Version};
 use driftcast_store::Paths;
 use serde::Serialize;
@@ -37,6 +37,9 @@ impl Overview {
                 class.state == ClassState::Fetching || (class.state == ClassState::Disputed && class.progress.is_some())
             };
             if let Some(class) = report.status.classes.get_mut(&name).filter(is_it).filter(is_awaited) {
+                if let Some(rollout) = class.rollout.as_mut().filter(|rollout| rollout.version == rejection.version) {
+                    (rollout.state, rollout.note) = (RolloutState::Rejected, Some(rejection.reason.clone()));
+                }
                 (class.state, class.note) = (ClassState::Rejected, Some(rejection.reason));
             }
         }

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 use crate::support::{Device, Fleet, Process, address, driftcast, fails, noise, succeeds, udp, wait_until};
 
-fn command(sources: &[String]) -> Command {
+pub fn command(sources: &[String]) -> Command {
     let mut command = driftcast();
     command
         .args(["fleet", "report"])
@@ -18,13 +18,13 @@ fn command(sources: &[String]) -> Command {
     command
 }
 
-fn report(sources: &[String]) -> Value {
+pub fn report(sources: &[String]) -> Value {
     serde_json::from_str(&succeeds(command(sources).arg("--json"))).unwrap()
 }
 
 /// Waits until so many guests have the release, are behind, and have rejected it, and none is unknown.
 #[track_caller]
-fn wait_for_guests(apis: &[SocketAddr], version: u64, [current, behind, rejected]: [u64; 3]) {
+pub fn wait_for_guests(apis: &[SocketAddr], version: u64, [current, behind, rejected]: [u64; 3]) {
     let sources = Vec::from_iter(apis.iter().map(|api| format!("http://{api}")));
     wait_until(&format!("{current} guests have {version}, {behind} are behind and {rejected} reject it"), || {
         let report = report(&sources);
@@ -34,7 +34,7 @@ fn wait_for_guests(apis: &[SocketAddr], version: u64, [current, behind, rejected
     });
 }
 
-fn start(device: &Device, links: &[String], flags: &[&str]) -> Process {
+pub fn start(device: &Device, links: &[String], flags: &[&str]) -> Process {
     device.start_as(device.run_command(links).args(flags))
 }
 

@@ -9,6 +9,7 @@ mod imports;
 mod opa;
 mod outside;
 mod rig;
+mod rollouts;
 mod status;
 mod stopping;
 mod systemd;
