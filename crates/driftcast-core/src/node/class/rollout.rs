@@ -107,8 +107,9 @@ impl Class {
             if !terms.audience.includes(config.draw, &config.groups) {
                 return None;
             }
-            // The later statement may have ended the rollout.
-            if given.announced.unwrap_or_default().max(self.highest_heard) > self.newest_version() {
+            // A later statement may have ended the rollout. It may also be a widening, which must drop no device.
+            let is_superseded = given.announced.unwrap_or_default().max(self.highest_heard) > self.newest_version();
+            if is_superseded && had().next().is_none() {
                 return Some((Standing::Waiting, None));
             }
             let passed = had().filter_map(|bound| bound.rollout_terms()?.not_before).fold(staged.issued, Ord::max);

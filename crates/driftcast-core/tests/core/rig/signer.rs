@@ -234,7 +234,7 @@ impl Signer {
         root
     }
 
-    fn sign_body(
+    pub fn sign_body(
         &mut self,
         body: ReleaseBody,
         bundle: &[u8],

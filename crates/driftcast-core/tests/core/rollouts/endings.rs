@@ -1,6 +1,7 @@
 //! A rollout that has ended is never activated.
 
 use driftcast_core::parcel::Parcel;
+use driftcast_core::statement::{ReleaseKey, SigningKey};
 
 use super::*;
 
@@ -75,4 +76,36 @@ fn a_revocation_between_a_rollouts_two_versions_is_relayed_and_reported_as_missi
     let truck = scene.truck(INSIDE).holding(&between);
     assert!(runs(&truck, &scene.staged) && truck.node.newest_releases().eq([&between.release]));
     assert_eq!(truck.status("policy").missing_urgent_version, Some(between.release.version));
+}
+
+#[test]
+fn a_root_that_voids_the_issuers_halt_does_not_bring_back_a_delegates_rollout() {
+    for restarts in [false, true] {
+        let (mut scene, mut delegate, key) = (Scene::new(None), Signer::new(256, 0), SigningKey::from_bytes(&[42; 32]));
+        let delegates = [ReleaseKey::new((&key).into(), vec![name("policy")])];
+        scene.signer.rotate(&delegates);
+        (delegate.trust, delegate.key) = (scene.signer.trust.clone(), key);
+        let [general, staged] = delegate.stage([&scene.old, &scene.staged], "5%", Some(START_MS + HOUR_MS));
+        let mut truck = scene.newcomer(INSIDE).holding(&staged);
+        truck.now.wall_trusted = true;
+        truck.hear_statement(scene.signer.whole("policy", b"halt", false).release.statement());
+        truck.hear_statement(&scene.signer.rotate(&delegates));
+        if restarts {
+            truck.restart();
+        }
+        truck.pass(2 * HOUR);
+        assert!(runs(&truck.holding(&staged), &general), "{restarts}");
+    }
+}
+
+#[test]
+fn a_rollout_that_is_signed_again_does_not_outrank_its_own_halt() {
+    let mut scene = Scene::new(None);
+    let Published { release: first, bundle, payloads } = scene.general.clone();
+    let mut halt = (*scene.signer.decide(&scene.general, false).release).clone();
+    (halt.lineage.replaces, halt.issued) = (Some(vec![first.place().id()]), first.issued);
+    let mut again = (*scene.widen("5%")[0].release).clone();
+    (again.lineage.restates, again.issued) = (Some((first.version, first.urgent)), first.issued);
+    let [halt, again] = [halt, again].map(|body| scene.signer.sign_body(body, &bundle, payloads.clone()));
+    assert!(runs(&scene.truck(INSIDE).holding(&halt).holding(&again), &halt));
 }

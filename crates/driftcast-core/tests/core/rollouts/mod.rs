@@ -192,3 +192,22 @@ fn the_first_release_of_a_class_is_staged_on_a_retirement() {
     }
     assert!(outside.has(&first));
 }
+
+#[test]
+fn a_widening_that_is_known_not_to_be_the_last_drops_no_device() {
+    let mut scene = Scene::new(None);
+    let (mut truck, [_, wider], _) = (scene.truck(INSIDE), scene.widen("20%"), scene.widen("50%"));
+    truck.hear_statement(&scene.signer.heartbeat(START_MS));
+    truck.hear_statement(wider.release.statement());
+    assert_eq!(activations(&mut truck), [wider.release.version]);
+}
+
+#[test]
+fn a_rollout_whose_payloads_give_neither_bundle_is_given_up() {
+    let mut scene = Scene::new(None);
+    let mut body = (*scene.general.release).clone();
+    (body.sha256, body.rollout.as_mut().unwrap().sha256) = ([1; 32], [2; 32]);
+    let (mut truck, broken) = (scene.unaware(INSIDE), scene.signer.sign_body(body, b"", scene.staged.payloads));
+    truck.node.import(truck.now, broken.parcel());
+    assert!(truck.start_job_after(100).is_none() && runs(&truck, &scene.old));
+}
