@@ -42,18 +42,27 @@ fn openssl_refuses_a_certificate_that_was_revoked_through_the_mesh() {
     succeeds(&mut verify("kept.pem"));
 }
 
-#[test]
-#[ignore = "needs openssl"]
-fn the_trial_on_one_machine_works_as_written() {
-    let page = include_str!("../../../../../docs/trial.md");
+/// Runs a page's blocks in one shell, and returns what they print.
+fn follow(page: &str, limit_s: &str) -> String {
     let blocks = shell_blocks(page).replace("127.0.0.1:7402", &address().to_string());
     let script = blocks.replace("239.255.74.1:7400", &group().to_string());
     let (dir, program) = (tempfile::tempdir().unwrap(), PathBuf::from(driftcast().get_program()));
     let path = format!("{}:{}", program.parent().unwrap().display(), std::env::var("PATH").unwrap());
     // `timeout` signals its whole process group, so no daemon outlives a failure.
     let script = format!("trap '[ $? = 0 ] || kill 0' EXIT\n{script}");
-    let said =
-        succeeds(Command::new("timeout").args(["120", "sh", "-ec", &script]).env("PATH", path).current_dir(&dir));
+    succeeds(Command::new("timeout").args([limit_s, "sh", "-ec", &script]).env("PATH", path).current_dir(&dir))
+}
+
+#[test]
+fn the_manuals_rollout_works_as_written() {
+    let said = follow(include_str!("../../../../../docs/rollouts.md"), "600");
+    assert!(said.contains("is for group:pilots; this device") && said.contains("for 50%, group:pilots"), "{said}");
+}
+
+#[test]
+#[ignore = "needs openssl"]
+fn the_trial_on_one_machine_works_as_written() {
+    let said = follow(include_str!("../../../../../docs/trial.md"), "120");
     assert!(
         said.contains("door.pem: OK") && said.contains("certificate revoked") && said.contains("epoch 2"),
         "{said}"
