@@ -333,6 +333,13 @@ impl Node {
         self.settle(now);
     }
 
+    /// Gives [`Boot::hardware_lead_ms`](crate::Boot::hardware_lead_ms) as it is after a step of the wall clock, so that a
+    /// schedule does not take the step for time that has passed.
+    pub fn observe_hardware_lead(&mut self, now: Now, lead_ms: i64) {
+        self.state.observe_hardware_lead(now, lead_ms);
+        self.settle(now);
+    }
+
     /// The next job, most pressing first. A job is given out only when its lane has a free worker, so start it at once.
     pub fn poll_job(&mut self) -> Option<Job> {
         self.state.poll_job()

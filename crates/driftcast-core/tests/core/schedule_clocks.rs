@@ -61,10 +61,12 @@ impl Truck {
             Step(ms, is_followed) => {
                 device.now.wall_ms += ms;
                 *hardware_error_ms += if is_followed { ms } else { 0 };
+                device.node.observe_hardware_lead(device.now, *true_ms + *hardware_error_ms - device.now.wall_ms);
                 device.node.observe_hardware_clock(device.now, is_followed || ms > 0);
             }
             Synchronise => {
                 (device.now.wall_ms, *hardware_error_ms) = (*true_ms, 0);
+                device.node.observe_hardware_lead(device.now, 0);
                 for is_trusted in [true, false] {
                     device.now.wall_trusted = is_trusted;
                     device.node.wake(device.now);

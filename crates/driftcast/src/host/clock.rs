@@ -32,12 +32,16 @@ pub struct Clock {
 /// fixed date, and the system then resumes from the last time that it saved.
 pub(crate) fn this_boot() -> Boot {
     let id = fs::read("/proc/sys/kernel/random/boot_id").ok().map(|text| driftcast_core::sha256(&text));
-    let lead_ms = hardware_leads_ms().filter(|lead_ms| lead_ms.abs() < 86_400_000).min();
+    let lead_ms = nearest_lead_ms().filter(|lead_ms| lead_ms.abs() < 86_400_000);
     Boot {
         id: id.and_then(|hash| hash.first_chunk().copied()).map(u64::from_le_bytes),
         has_hardware_clock: lead_ms.is_some(),
         hardware_lead_ms: lead_ms.unwrap_or(0),
     }
+}
+
+fn nearest_lead_ms() -> Option<i64> {
+    hardware_leads_ms().min_by_key(|lead_ms| lead_ms.unsigned_abs())
 }
 
 /// How far each hardware clock is ahead of the wall clock.
@@ -63,8 +67,13 @@ impl Clock {
 
     /// Wakes the node. After a step of the wall clock, it says whether the hardware clock made that step too.
     pub fn wake(&mut self, node: &mut Node, now: Now) {
+        let has_stepped =
+            std::mem::replace(&mut self.told_offset_ms, self.offset_ms).abs_diff(self.offset_ms) > STEP_MS;
+        if let Some(lead_ms) = has_stepped.then(nearest_lead_ms).flatten() {
+            node.observe_hardware_lead(now, lead_ms);
+        }
         node.wake(now);
-        if std::mem::replace(&mut self.told_offset_ms, self.offset_ms).abs_diff(self.offset_ms) > STEP_MS {
+        if has_stepped {
             let (back_ms, leads_ms) = (self.at_start.0 - self.offset_ms, &self.at_start.1);
             let gains_ms =
                 hardware_leads_ms().zip(leads_ms).map(|(lead_ms, first_ms)| lead_ms.saturating_sub(*first_ms));

@@ -150,6 +150,10 @@ impl Clock {
         self.earliest.rests_on_hardware = is_by_hardware;
     }
 
+    pub fn note_hardware_lead(&mut self, lead_ms: i64) {
+        self.boot.hardware_lead_ms = lead_ms;
+    }
+
     pub fn saved_earliest(&self, now: Uptime) -> SavedEarliest {
         SavedEarliest {
             times: self.earliest.shifted(least_ms(millis(now))),
@@ -172,10 +176,11 @@ impl Clock {
     /// The least time that has passed since `then`, if a hardware clock ran meanwhile.
     fn passed_by_hardware_ms(&self, saved: SavedEarliest, then: &SavedClock, now: Now) -> Option<i64> {
         let lead_ms = saved.hardware_lead_ms.filter(|_| self.boot.has_hardware_clock)?;
-        let stepped_since_boot_ms = (lead_ms - self.boot.hardware_lead_ms).max(0);
+        let by_hardware_ms = (now.wall_ms + self.boot.hardware_lead_ms) - (then.wall_ms + lead_ms);
         // A wall clock that was behind any other time may have been set right since.
         let known_ms = saved.times.served_ms.max(saved.times.signed.map(|signed| signed.highest_ms))?;
+        let by_wall_ms = now.wall_ms - known_ms.max(then.wall_ms).max(then.kept_ms);
         // A hardware clock counts whole seconds.
-        Some(now.wall_ms - stepped_since_boot_ms - JITTER_MS - known_ms.max(then.wall_ms).max(then.kept_ms))
+        Some(by_hardware_ms.min(by_wall_ms) - JITTER_MS)
     }
 }

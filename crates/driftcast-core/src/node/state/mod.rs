@@ -228,6 +228,14 @@ impl State {
         }
     }
 
+    pub fn observe_hardware_lead(&mut self, now: Now, lead_ms: i64) {
+        self.clock.note_hardware_lead(lead_ms);
+        self.wake(now);
+        if witnesses::has_schedule(&self.catalog) {
+            self.save_notes(now.uptime);
+        }
+    }
+
     pub fn flush(&mut self, now: Now) {
         self.clock.observe(now);
         self.tend_fountain(now.uptime, true);

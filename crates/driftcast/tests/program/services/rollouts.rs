@@ -5,11 +5,12 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use driftcast_store::Paths;
+use flate2::read::GzDecoder;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use super::fleet::{command, report, start, wait_for_guests};
-use super::rig::Rig;
+use super::rig::{Rig, read_all};
 use crate::clocks_and_floors::{FakeClock, export};
 use crate::support::{Device, Fleet, address, fails, succeeds, udp, wait_until};
 
@@ -137,7 +138,7 @@ fn a_reload_that_joins_a_group_gives_the_staged_bundle_to_the_hook_and_the_api()
     daemon.signal(Signal::HUP);
     wait_until("the device runs it", || metrics() == [Some(1.0); 3]);
     wait_until("the hook has it", || fs::read(rig.fleet.path("hooked")).is_ok_and(|bundle| bundle == b"new"));
-    wait_until("the API has it", || rig.text("/bundles/list") == "new");
+    wait_until("the API has it", || read_all(GzDecoder::new(&rig.get("/bundles/list", &[]).body()[..])) == b"new");
     daemon.stop();
     assert_eq!(rig.device.status()["groups"], json!(["north", "pilot"]));
 }

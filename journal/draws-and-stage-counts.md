@@ -1,0 +1,25 @@
+# When a device draws, and how a stage is counted
+
+## The draw
+
+| When it is drawn | Clones of one disk image | A fleet without stages |
+|---|---|---|
+| At `device init` | share a draw, so a 5% stage reaches none or all | stores two more files |
+| At the first start | share a draw if the image has ever run | stores two more files |
+| When the first stage is heard | share a draw only if the image has heard a stage | stores nothing |
+
+We chose the last. It costs two durable writes before a device's first staged activation. `device adopt --image` removes the draw, which covers the remaining clones.
+There is a copy beside the floor and one in the data. The node uses a draw only once the store has saved it, and the store never replaces a copy that it cannot read
+unless the other is intact. A device whose two directories both revert at each boot draws again each time, so it should be staged by group.
+
+## The counts
+
+The staged version is in no digest, so a gateway cannot see it. Only devices inside the stage say anything, so a 5% stage costs 95% of the fleet nothing.
+
+- To a gateway, such a device names the class among its gaps. A new field would make a gateway of 3f2bd40 refuse the whole keepalive. So two impossible
+  values of the rejected version mean "in the stage", and that gateway sees a device that has the general release.
+- On a radio, a page of the inventory ends in two more numbers, with two bits for each class. 3f2bd40 skips them.
+- The counts are a second breakdown of the general release's devices, and not a release of their own. An earlier `fleet report` would have shown such a release as the
+  newest, with 95% of the fleet behind.
+
+A device of 3f2bd40 counts as outside the stage. A device names at most four gaps, so it is unknown in any further stages.
