@@ -180,7 +180,15 @@ def remote_lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     yield remote_claims.mirrors_stay_whole, "went back", [head | later | {"versions": lower}]
     yield remote_claims.mirrors_stay_whole, "went back", [head | later | {"versions": {}}]
     ahead = head | later | {"epoch": 90, "versions": dict.fromkeys(lower, (90 << 40) + 1)}
-    yield remote_claims.mirrors_stay_whole, "went back", [ahead, head | {"t0": later["t0"] + 1, "t1": later["t1"] + 1, "epoch": 89}]
+
+    def at(second: int, event: Event) -> Event:
+        return event | {name: time + second for name, time in later.items()}
+
+    drop, root_back = at(1, head | {"epoch": 89}), {"kind": "root-back", "version": 90 << 40}
+    root_lost = at(-60, {"kind": "statements-lost", "versions": [90 << 40]})
+    yield remote_claims.mirrors_stay_whole, "went back", [ahead, drop]
+    yield remote_claims.mirrors_stay_whole, "went back", [root_lost, at(-10, root_back), ahead, drop, at(2, ahead)]
+    yield remote_claims.mirrors_stay_whole, "not recover", [root_lost, ahead, drop, at(2, root_back)]
     yield remote_claims.mirrors_stay_whole, "torn", [head | later | {"versions": None}]
     yield remote_claims.mirrors_stay_whole, "lacks", [head | later | {"missing": [1]}]
     yield remote_claims.budgets_cap_bills, "billed", [bill | {"t1": bill["t1"] + 1, "bytes": bill["bytes"] + bill["budget"] // 2}]

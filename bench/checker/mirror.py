@@ -47,6 +47,8 @@ class Mirror:
         # Earlier contents of the two files that change, and those that a stale cache has.
         self.past: list[dict[str, bytes]] = []
         self.cached: dict[str, bytes] = {}
+        # The version of a root for each time that it was deleted, until it is seen again.
+        self.lost_roots: list[int] = []
 
     def link(self, truck: str) -> str:
         """The path tells the server which truck asks, so that one can be cut off."""
@@ -66,6 +68,9 @@ class Mirror:
         seen = None
         while not stop.wait(0.02):
             began = time.time()
+            for version in [one for one in self.lost_roots if any(self.root.glob(f"statements/*-{one}"))]:
+                self.lost_roots.remove(version)
+                self.record.add("root-back", began, version=version)
             with suppress(FileNotFoundError):
                 if seen != (seen := (self.root / "head").read_bytes()):
                     self.note_head(began, seen)
@@ -119,6 +124,7 @@ class Mirror:
             file.unlink(missing_ok=True)
         versions = [int(file.name.split("-")[1]) for file in files if file.parent.name == "statements"]
         self.record.add("statements-lost", began, versions=versions)
+        self.lost_roots += [version for version in versions if version % 2**40 == 0]
 
     def lost_files(self) -> None:
         self.remove(self.some_files(), time.time())

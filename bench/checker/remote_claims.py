@@ -4,7 +4,8 @@ from itertools import pairwise
 
 from .claims import LOSE_BUDGET, Claim, Faults, History, unsaved_budgets
 from .clock import DAY_S
-from .record import group
+from .record import Event, group
+from .run import CONTACT_S
 
 KEEPALIVE_S = 50
 # After a cut of 10 s, a push's next call comes within this time. It is well short of a keepalive's pause.
@@ -15,6 +16,8 @@ HELD_SHARE, REFILL_SHARE = 0.3, 0.7
 UNASKED_SHARE = 0.1
 # This is about ten symbols of the slow beam's fountain.
 FOUNTAIN_BYTES = 2000
+# A writer may be paused for 6 s between reading the roots and writing the head.
+WRITER_STEP_S = 7
 
 
 def pushes_resume(history: History) -> Faults:
@@ -35,6 +38,15 @@ def mirrors_stay_whole(history: History) -> Faults:
     def was_lost(version: int, by: float) -> bool:
         return any(version in one["versions"] and one["t0"] < by for one in history.of["statements-lost"])
 
+    def lacked_next_root(head: Event) -> bool:
+        root = (head["epoch"] + 1) << 40
+        losses = sum(one["versions"].count(root) for one in history.of["statements-lost"] if one["t0"] < head["t1"])
+        return losses > sum(one["version"] == root and one["t1"] + WRITER_STEP_S < head["t0"] for one in history.of["root-back"])
+
+    def recovers(cls: str, version: int, drop: Event) -> bool:
+        later = (one for one in history.of["head"] if one["versions"] and drop["t1"] < one["t1"] < drop["t1"] + CONTACT_S)
+        return any(one["versions"].get(cls, 0) >= version for one in later)
+
     for first, second in pairwise(history.of["head"]):
         if was_replaced(first["t0"], second["t1"]):
             continue
@@ -45,10 +57,13 @@ def mirrors_stay_whole(history: History) -> Faults:
         for cls, version in first["versions"].items() if first["versions"] and second["versions"] is not None else []:
             # A new root may end the key that signed a class.
             is_ended = cls not in second["versions"] and first["epoch"] < second["epoch"]
-            # A writer that lacks a root cannot verify what that signed, once the mirror has lost it too.
-            is_unproven = second["epoch"] < version >> 40 and was_lost((second["epoch"] + 1) << 40, second["t1"])
-            if second["versions"].get(cls, 0) < version and not (is_ended or is_unproven or was_lost(version, second["t1"])):
+            if second["versions"].get(cls, 0) >= version or is_ended or was_lost(version, second["t1"]):
+                continue
+            # A writer that lacks a root cannot verify what that signed, for as long as the mirror lacks it too.
+            if not (second["epoch"] < version >> 40 and lacked_next_root(second)):
                 yield "the head went back", (cls, first, second)
+            elif not recovers(cls, version, second):
+                yield "the head did not recover from a lost root", (cls, first, second)
 
 
 def budgets_cap_bills(history: History) -> Faults:
