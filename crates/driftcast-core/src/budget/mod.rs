@@ -262,20 +262,26 @@ impl Meter {
     /// Charges a frame that is about to leave. If it returns false, nothing pays for the frame, and it must be dropped.
     #[must_use]
     pub fn send(&mut self, bytes: usize, traffic: Traffic) -> bool {
-        if traffic == Traffic::Probe {
-            if self.probe_bytes() <= 0.0 {
-                return false;
-            }
-            self.probed_bytes += bytes as f64;
+        let may_try = match traffic {
+            Traffic::Probe => Some(self.probe_bytes() > 0.0),
+            // A whole try overdraws a bucket by no more than one large frame could.
+            Traffic::Sequel => Some(!self.is_holding_back || self.levels[UPKEEP] + self.frame_bytes > bytes as f64),
+            Traffic::Ordinary | Traffic::Urgent => None,
+        };
+        match may_try {
+            Some(false) => return false,
+            Some(true) => self.probed_bytes += bytes as f64,
+            None => {}
         }
-        let is_poor_probe = traffic == Traffic::Probe && self.is_upkeep_scarce();
+        let is_poor_probe = may_try.is_some() && self.is_upkeep_scarce();
         let is_reserves = traffic == Traffic::Urgent || (is_poor_probe && self.unkept_bytes() > 0.0);
         if is_poor_probe && !is_reserves {
             self.trickle_bytes -= bytes as f64;
         }
         let fallback = if is_reserves { RESERVE } else { UPKEEP };
         let bucket = if self.is_holding_back { fallback } else { GENERAL };
-        let is_covered = if bucket == RESERVE { self.draw(bytes) } else { self.levels[bucket] } > 0.0;
+        let level = if bucket == RESERVE { self.draw(bytes) } else { self.levels[bucket] };
+        let is_covered = level > 0.0 || traffic == Traffic::Sequel;
         if is_covered {
             self.take(bucket, bytes as f64);
         }

@@ -263,12 +263,17 @@ fn silent_peers_share_a_quarter_of_the_budget_and_leave_the_reserve_what_it_keep
     }
 }
 
-#[test]
-fn a_truck_whose_buckets_are_all_empty_still_probes_every_minute_and_saves_up_for_a_handshake() {
+fn spent() -> Meter {
     let mut meter = fresh();
     drain(&mut meter, Traffic::Ordinary);
     drain(&mut meter, Traffic::Urgent);
     meter.receive(500_000, Traffic::Ordinary);
+    meter
+}
+
+#[test]
+fn a_truck_whose_buckets_are_all_empty_still_probes_every_minute_and_saves_up_for_a_handshake() {
+    let mut meter = spent();
     let mut probed_s = 0;
     for now_s in 0..600 {
         meter.advance(after(now_s));
@@ -279,6 +284,17 @@ fn a_truck_whose_buckets_are_all_empty_still_probes_every_minute_and_saves_up_fo
         assert!(now_s - probed_s < 60, "{now_s} s");
     }
     assert!(meter.levels[UPKEEP] > 700.0, "{meter:?}");
+}
+
+#[test]
+fn the_rest_of_a_try_overdraws_upkeep_by_a_frame_at_most_and_delays_the_next_probe() {
+    let mut meter = spent();
+    assert_eq!((0..100).filter(|_| meter.send(37, Traffic::Sequel)).count(), FRAME / 37);
+    let can_probe = [300, 420].map(|seconds| {
+        meter.advance(after(seconds));
+        meter.send(37, Traffic::Probe)
+    });
+    assert_eq!(can_probe, [false, true]);
 }
 
 #[test]

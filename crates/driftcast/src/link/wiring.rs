@@ -161,6 +161,12 @@ impl Wiring<'_> {
         self.allowance().probe_gap_us(wire_bytes).unwrap_or(60_000_000)
     }
 
+    /// Whether the budget would pay for a probe, and it is the turn of one that last `probed_at` that time. If not, that
+    /// one keeps its place by asking every second.
+    pub fn ask_to_probe(&mut self, probed_at: Uptime) -> bool {
+        self.accounts.budget.as_mut().is_none_or(|budget| budget.ask_to_probe(self.now.uptime, probed_at))
+    }
+
     pub fn node(&self) -> &Node {
         self.node
     }

@@ -128,6 +128,9 @@ pub(super) struct Need {
 pub enum Traffic {
     /// A try to reach a silent peer, or one that has often been made in vain. These have a share of their own.
     Probe,
+    /// The rest of a try whose probe has been paid for, such as an echo. It takes their share even into debt, since the
+    /// probe would otherwise have been in vain.
+    Sequel,
     /// Anything else.
     Ordinary,
     /// A root, a release with an urgent version, that release's symbols, or a report that leads to them.
@@ -196,7 +199,7 @@ impl Allowance {
     /// What this kind of traffic may have.
     pub fn bytes(&self, traffic: Traffic) -> u64 {
         match traffic {
-            Traffic::Probe | Traffic::Ordinary => self.ordinary_bytes,
+            Traffic::Probe | Traffic::Sequel | Traffic::Ordinary => self.ordinary_bytes,
             Traffic::Urgent => self.urgent_bytes.max(self.ordinary_bytes),
         }
     }

@@ -1,6 +1,7 @@
 //! A link's daily budget: the core's meter, and a thread that saves it so that the node never waits for the disk.
 
 mod file;
+mod queue;
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -11,12 +12,14 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use driftcast_core::Now;
 use driftcast_core::budget::{Meter, Saved};
 use driftcast_core::node::{Allowance, LinkId, Node};
+use driftcast_core::{Now, Uptime};
 use tracing::warn;
 
 pub use self::file::keep_spares;
+pub use self::queue::ASK_GAP_US;
+use self::queue::ProbeQueue;
 use super::LinkSpec;
 
 /// IPv6 and UDP headers: the most that a medium of the daemon's own adds to a frame, escapes aside.
@@ -31,6 +34,7 @@ pub const AWAITS_REFILL: &str = "its budget is holding back all but urgent data 
 
 pub struct Budget {
     pub meter: Meter,
+    probes: ProbeQueue,
     /// The wires on which a long payload waits for the refill.
     awaiting: BTreeSet<LinkId>,
     saves: Sender<Saved>,
@@ -66,7 +70,8 @@ impl Budget {
         let (flag, (trying, first_try)) = (is_unsaved.clone(), channel());
         let saver = thread::Builder::new().name("budget".into());
         let saver = saver.spawn(move || save(path, link, requests, &flag, trying)).context("cannot start a thread")?;
-        Ok(Some(Self { meter, awaiting: BTreeSet::new(), saves, saver, is_unsaved, first_try: Some(first_try) }))
+        let (probes, awaiting) = Default::default();
+        Ok(Some(Self { meter, probes, awaiting, saves, saver, is_unsaved, first_try: Some(first_try) }))
     }
 
     /// Brings the meter up to date, has it saved if that is due, and returns what the link may carry.
@@ -75,6 +80,11 @@ impl Budget {
         self.meter.follow(node);
         self.save_if_due();
         self.meter.allowance()
+    }
+
+    /// See [`ProbeQueue::ask`].
+    pub fn ask_to_probe(&mut self, now: Uptime, probed_at: Uptime) -> bool {
+        self.probes.ask(now, probed_at, self.meter.allowance().probe_us_per_byte.is_some())
     }
 
     /// Call it when one of the budget's links may have changed, or has been removed.

@@ -2,6 +2,8 @@
 
 mod answers;
 mod arrivals;
+#[cfg(test)]
+mod budget_tests;
 mod delay;
 mod flow;
 #[cfg(test)]
@@ -232,7 +234,7 @@ impl Udp {
             }
         };
         let poll = Control::Poll { id: 0, padded_to: 0 }.to_frame();
-        from.map(|from| from.send(wiring, (to, None), &poll, Traffic::Probe));
+        from.map(|from| from.send(wiring, (to, None), &poll, Traffic::Sequel));
     }
 
     /// The place of the name that has this address, if it is looking for one that answers.

@@ -45,6 +45,7 @@ pub struct Named {
     /// Counts the knocks and trials, which go round the addresses.
     turn: usize,
     knock_at: Uptime,
+    knocked_at: Uptime,
     /// Since when heartbeats have been stale, and when to try another address.
     stale: Option<(Uptime, Uptime)>,
     /// The address that is being tried, and until when.
@@ -66,8 +67,20 @@ impl Named {
     pub fn new(text: &str) -> Self {
         let (addresses, current, turn, knock_at, stale, trial, looked_up_at, lost_since, has_network_changed) =
             Default::default();
-        let name = Name::new(text);
-        Self { name, addresses, current, turn, knock_at, stale, trial, looked_up_at, lost_since, has_network_changed }
+        let (name, knocked_at) = (Name::new(text), Uptime(0));
+        Self {
+            name,
+            addresses,
+            current,
+            turn,
+            knock_at,
+            knocked_at,
+            stale,
+            trial,
+            looked_up_at,
+            lost_since,
+            has_network_changed,
+        }
     }
 
     pub fn peer<'a>(&self, table: &'a Table) -> Option<&'a Peer> {
@@ -144,16 +157,18 @@ impl Named {
         };
         // Lookups leave half of the budget's share to probes, unless there is no address to probe.
         let paced_bytes = if self.name.addresses.is_empty() { bytes / 8 } else { 2 * bytes };
-        let is_due = |last| now.since(last) >= gap_us(last).max(wiring.probe_gap_us(paced_bytes));
+        let is_due =
+            self.looked_up_at.is_none_or(|last| now.since(last) >= gap_us(last).max(wiring.probe_gap_us(paced_bytes)));
+        let has_turn = self.name.may_start() && is_due && self.looked_up_at.is_none_or(|at| wiring.ask_to_probe(at));
         let traffic = if self.looked_up_at.is_some() { Traffic::Probe } else { Traffic::Ordinary };
-        if self.name.may_start() && self.looked_up_at.is_none_or(is_due) && wiring.charge(bytes, traffic) {
+        if has_turn && wiring.charge(bytes, traffic) {
             (self.looked_up_at, self.has_network_changed) = (Some(now), false);
             self.name.start(waker.clone());
         }
     }
 
     /// The knock that is due, if one is. `may_move_port` says whether a new port could be taken.
-    pub fn knock(&mut self, wiring: &Wiring, table: &Table, may_move_port: bool) -> Option<Knock> {
+    pub fn knock(&mut self, wiring: &mut Wiring, table: &Table, may_move_port: bool) -> Option<Knock> {
         let now = wiring.now.uptime;
         let peer =
             self.peer(table).filter(|peer| peer.is_doubted(now) && now >= self.knock_at.max(wiring.free_at()))?;
@@ -165,7 +180,8 @@ impl Named {
         // Each knock goes with a probe of the address in use.
         let both_bytes = 2 * (control::FRAME_BYTES + datagram::overhead_bytes(peer.address));
         let least_us = if peer.is_silent(now) { wiring.probe_gap_us(both_bytes) } else { 0 };
-        let place = self.turn.checked_rem(knocks.len())?;
+        let place = self.turn.checked_rem(knocks.len()).filter(|_| wiring.ask_to_probe(self.knocked_at))?;
+        self.knocked_at = now;
         (self.turn, self.knock_at) = (self.turn + 1, now + probe_gap_us(silent_us, fastrand::f64()).max(least_us));
         Some(knocks.swap_remove(place))
     }

@@ -1,9 +1,9 @@
 //! One UDP peer: its address, the route to it, its flow and its core link.
 
-use std::io;
+use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr};
 
-use driftcast_core::node::{LinkConfig, LinkId, LinkKind, Path, Quiet, Traffic};
+use driftcast_core::node::{Allowance, LinkConfig, LinkId, LinkKind, Path, Quiet, Traffic};
 use driftcast_core::{Uptime, wire};
 
 use super::answers::{Answers, PROBE_GAP_US};
@@ -11,6 +11,7 @@ use super::flow::Flow;
 use super::keepalive::Keepalive;
 use super::port::Port;
 use super::pushes::Pushes;
+use crate::link::budget::ASK_GAP_US;
 use crate::link::cohorts::Cohort;
 use crate::link::control::{self, Control, Terms};
 use crate::link::cookie::Cookie;
@@ -66,6 +67,11 @@ pub struct Peer {
     last_received: Traffic,
     /// Whether an urgent frame has been sent since its last poll. It may have to ask for more.
     is_owed_report: bool,
+    /// What pays for the echo of its next challenge. Each frame that may have drawn one earns one echo.
+    echo_payer: Traffic,
+    /// When it was last sent a poll that the budget paid for, and when to ask again for one that it could not.
+    paid_poll_at: Uptime,
+    ask_at: Uptime,
     /// Its entry among the table's timers.
     pub alarm: Option<Uptime>,
 }
@@ -90,6 +96,9 @@ impl Peer {
             last_sent: Traffic::Ordinary,
             last_received: Traffic::Ordinary,
             is_owed_report: false,
+            echo_payer: Traffic::Probe,
+            paid_poll_at: Uptime(0),
+            ask_at: Uptime(0),
             alarm: None,
         };
         if wiring.spec().direction == Direction::Both {
@@ -133,6 +142,7 @@ impl Peer {
         }
         frames.iter().for_each(|frame| self.keepalive.teller.note_frame(frame, || wiring.node().gaps()));
         self.last_sent = traffic;
+        self.earn_echo(traffic);
         self.is_owed_report |= traffic == Traffic::Urgent;
         self.flow.iter_mut().filter(|_| self.is_muted).for_each(Flow::count_pass);
         if let Some(poll) = self.flow.as_mut().and_then(|flow| flow.send(now, len, frames.len())) {
@@ -311,10 +321,18 @@ impl Peer {
         }
         // The peer has forgotten this end's terms, and may now be of another release.
         self.keepalive = Keepalive::default();
-        let traffic = if is_first { Traffic::Ordinary } else { Traffic::Probe };
-        self.send_control(wiring, port, &Control::Echo(cookie).to_frame(), traffic);
+        let earned = std::mem::replace(&mut self.echo_payer, Traffic::Probe);
+        let payer = |left: Allowance| match earned {
+            Traffic::Urgent if !is_first && left.urgent_bytes > 0 => Traffic::Urgent,
+            _ if is_first && left.upkeep_bytes != Some(0) => Traffic::Ordinary,
+            _ if is_first => Traffic::Sequel,
+            Traffic::Sequel => Traffic::Sequel,
+            _ => Traffic::Probe,
+        };
+        // A frame that cannot be sent counts as lost.
+        let _ = port.send(wiring, self.target(), &Control::Echo(cookie).to_frame(), payer(wiring.allowance()));
         if let Some(poll) = self.flow.as_mut().map(|flow| flow.poll(now)) {
-            self.send_poll(wiring, port, poll, traffic);
+            self.send_poll(wiring, port, poll, payer(wiring.allowance()));
         }
         // The node's greeting goes with the echo, which saves a round trip.
         if self.link.is_none() {
@@ -323,6 +341,14 @@ impl Peer {
         }
         self.mute(wiring, self.is_muted && !is_first);
         self.quieten(wiring);
+    }
+
+    fn earn_echo(&mut self, paid: Traffic) {
+        match paid {
+            Traffic::Probe => self.echo_payer = Traffic::Sequel,
+            Traffic::Urgent if self.echo_payer == Traffic::Probe => self.echo_payer = Traffic::Urgent,
+            _ => {}
+        }
     }
 
     fn mute(&mut self, wiring: &mut Wiring, is_muted: bool) {
@@ -378,6 +404,13 @@ impl Peer {
         self.link.is_some() && now.since(self.heard_at) < self.keepalive.lease_us()
     }
 
+    /// Whether a poll that is due may go. A silent peer that the operator named waits for its turn at the budget.
+    pub fn ask_to_poll(&mut self, wiring: &mut Wiring) -> bool {
+        let may = self.role != Role::Configured || !self.is_muted || wiring.ask_to_probe(self.paid_poll_at);
+        self.ask_at = if may { Uptime(0) } else { wiring.now.uptime + ASK_GAP_US };
+        may
+    }
+
     /// Polls it now, whether or not that is due.
     pub fn poll(&mut self, wiring: &mut Wiring, port: &mut Port) {
         let now = wiring.now.uptime;
@@ -401,7 +434,14 @@ impl Peer {
         }
         self.answers.note_poll(wiring.now.uptime);
         poll.write(&mut frame);
-        self.send_control(wiring, port, &frame, traffic);
+        if port
+            .send(wiring, self.target(), &frame, traffic)
+            .err()
+            .is_none_or(|it| it.kind() != ErrorKind::QuotaExceeded)
+        {
+            self.paid_poll_at = wiring.now.uptime;
+            self.earn_echo(traffic);
+        }
     }
 
     fn poll_at(&self, wiring: &Wiring) -> Option<Uptime> {
@@ -413,7 +453,7 @@ impl Peer {
             self.answers.retry_at(since, flow.timeout_us(), least_us)
         };
         match (self.role, flow.unanswered_since()) {
-            (_, Some(since)) if self.is_muted => Some(retry_at(since)),
+            (_, Some(since)) if self.is_muted => Some(retry_at(since).max(self.ask_at)),
             // It may hear, and pay for, the polls that it cannot afford to answer. So their pause soon doubles.
             (Role::Guest { .. }, Some(since)) if self.keepalive.is_metered() => {
                 timeout_at.map(|at| at + at.since(since + 2 * flow.timeout_us()))
@@ -449,11 +489,6 @@ impl Peer {
         self.link = Some(link);
         self.quieten(wiring);
         link
-    }
-
-    /// Sends a frame of the transport's own. One that cannot be sent counts as lost.
-    fn send_control(&self, wiring: &mut Wiring, port: &mut Port, frame: &[u8], traffic: Traffic) {
-        let _ = port.send(wiring, self.target(), frame, traffic);
     }
 
     pub fn target(&self) -> Target {

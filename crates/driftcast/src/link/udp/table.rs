@@ -181,7 +181,7 @@ impl Table {
         while let Some(id) = self.polls.pop(wiring, wire_bytes) {
             self.update(wiring, id, |peer, wiring| {
                 peer.alarm = None;
-                if peer.is_poll_due(wiring) {
+                if peer.is_poll_due(wiring) && peer.ask_to_poll(wiring) {
                     peer.poll(wiring, port);
                 }
             });
