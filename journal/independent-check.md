@@ -230,8 +230,8 @@ No run showed unsigned bytes, a device's version that went back, a lost bundle, 
 
 | Complaint | Cause | Outcome |
 |---|---|---|
-| A truck with a budget of 1 MB had no bundle of its urgent class, 17 minutes after its last fault | Not traced. It had been wiped and restored, and one of its two gateways ran 3f2bd40. With 547 kB shown as left, it was billed about 200 bytes a minute for ten minutes, and logged that the gateways answered only with challenges. | [Open](../docs/known-issues.md#links-with-a-budget) |
-| A `publish` had not ended after two minutes | Not traced. A `revoke` and a `rotate` ran meanwhile, and 104 other publications were acknowledged. | [Open](../docs/known-issues.md#the-issuer) |
+| A truck with a budget of 1 MB had no bundle of its urgent class, 17 minutes after its last fault | Its probes left nothing to pay for an echo, as runs with the same symptoms later showed. It had been wiped and restored, and one of its two gateways ran 3f2bd40. With 547 kB shown as left, it was billed about 200 bytes a minute for ten minutes, and logged that the gateways answered only with challenges. | [Fixed](bugs/spent-truck-never-finishes-a-handshake.md) |
+| A `publish` had not ended after two minutes | Not traced. A `revoke` and a `rotate` ran meanwhile, and 104 other publications were acknowledged. A slowed publisher shows the same, since it loses every race for the head. | [That cause is fixed](bugs/slow-publisher-starves.md) |
 | A mirror's head went back to an earlier epoch | The checker had deleted a root from the mirror. In seed 51, a writer that had been restored to before that root then could not verify the later releases. They were back within 4 s. | The claim excuses a drop only while that root is missing, and only if the head recovers. Its first form excused the rest of the run, and held on both records. |
 | `publications_stand` | A refusal named a version that `revoke` had signed, and that was replaced before it was sent. So the checker did not know it. | It is allowed where `jobs_wait_for_review` demands a refusal. Seed 51's record then passes. |
 

@@ -173,7 +173,7 @@ pub(crate) fn decide(
     let past = machine.surely_past(now);
     let seen = start.evidence.seen(machine, decision.urgent)?;
     let mut attester = Attester::new(machine, decision.urgent);
-    let publication = machine.transact_with_spare(|state| {
+    let publication = machine.transact_with_spare(decision.urgent, |state| {
         if let Some(Draft { publication, .. }) = &draft
             && state.history(class).marks.contains_key(&Mark::from(&*publication.release))
         {

@@ -85,7 +85,7 @@ pub(crate) fn submit(
     let log_note = Some(proposal.note()).filter(|note| !note.is_empty()).map(str::parse).transpose()?;
     let machine = &Machine { log_note, ..machine.clone() };
     let mut attester = Attester::new(machine, mark.is_urgent()).with_approvals(approvals);
-    let publication = machine.transact_with_spare(|state| {
+    let publication = machine.transact_with_spare(mark.is_urgent(), |state| {
         let ledger = machine.verify(state.clone())?;
         let (release, record, follows) = (release.clone(), record.clone(), super::follows(&ledger, class));
         let is_retry = made.is_some();

@@ -15,6 +15,7 @@ use driftcast_store::{Disk, Lock};
 
 use super::attestation::Note;
 use super::ledger::Ledger;
+use super::precedence::Precedence;
 use super::shelf::Shelf;
 use super::state::{State, statements};
 use super::stores::Stores;
@@ -88,18 +89,25 @@ impl Machine {
     /// Applies `change` to the state and commits it. `change` runs again after every write that was not certainly
     /// made, so it must change nothing once it finds its own work.
     pub fn transact<T>(&self, change: impl FnMut(&mut State) -> Result<T>) -> Result<T> {
-        self.commit(false, change)
+        self.commit(false, Precedence::new(false), change)
     }
 
     /// As [`Self::transact`], for a change that must outlive a restore of a shared store, so that a full spare refuses
     /// it. A runner need not be able to keep a spare at all.
-    pub fn transact_with_spare<T>(&self, change: impl FnMut(&mut State) -> Result<T>) -> Result<T> {
-        self.commit(true, change)
+    pub fn transact_with_spare<T>(&self, is_urgent: bool, change: impl FnMut(&mut State) -> Result<T>) -> Result<T> {
+        self.commit(true, Precedence::new(!is_urgent), change)
     }
 
-    fn commit<T>(&self, needs_room: bool, mut change: impl FnMut(&mut State) -> Result<T>) -> Result<T> {
+    fn commit<T>(
+        &self,
+        needs_room: bool,
+        mut precedence: Precedence,
+        mut change: impl FnMut(&mut State) -> Result<T>,
+    ) -> Result<T> {
         let (mut failed_writes, mut has_written, mut turn) = (0, false, None);
-        for _ in 0..MAX_LOST_RACES {
+        for lost_races in 0..MAX_LOST_RACES {
+            // One whose uploads hang would only hold up the others.
+            precedence.claim(self, lost_races - failed_writes);
             let unfinished =
                 |error, has_written| if has_written { IssuerError::Unfinished(Box::new(error)) } else { error };
             let reading = self.gather_to_write().map_err(|error| unfinished(error, has_written))?;
@@ -117,7 +125,10 @@ impl Machine {
             {
                 return Err(error);
             }
-            has_written |= state != reading.state;
+            if state != reading.state {
+                precedence.give(self);
+                has_written = true;
+            }
             let is_recorded = |state: &State| reading.is_spare_sound && reading.kept.as_ref() == Some(state);
             match self.write(&reading, &mut state, &mut turn) {
                 Ok(Write::Recorded) => return Ok(outcome),

@@ -16,6 +16,7 @@ pub(crate) mod log;
 pub(crate) mod machine;
 mod meanings;
 mod packed;
+mod precedence;
 mod proof;
 pub(crate) mod restores;
 pub(crate) mod shelf;

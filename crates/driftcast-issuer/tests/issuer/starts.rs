@@ -4,14 +4,15 @@
 
 use std::path::Path;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, mpsc};
+use std::thread::{self, JoinHandle};
 use std::time::{Duration, SystemTime};
 
-use crate::support::{Rig, START, class, exported, quick, versions};
+use crate::support::{Rig, START, class, exported, noise, quick, versions};
 use driftcast_core::{Bytes, Now, Timestamp, Uptime};
 use driftcast_issuer::store::{ClockReading, Directory, Head, Store};
 use driftcast_issuer::{
-    Content, Decision, Feed, HEARTBEAT_PERIOD_US, Issuer, IssuerError, Joining, Moment, Paths, Setup, keys,
+    Content, Decision, Feed, HEARTBEAT_PERIOD_US, Issuer, IssuerError, Joining, Moment, Paths, Setup, Stage, keys,
 };
 use driftcast_store::RealDisk;
 
@@ -284,4 +285,42 @@ fn a_decision_that_may_have_come_after_the_start_holds_up_every_bundle_but_its_o
         assert_eq!(again.release.sha256, unseen.release.sha256);
         assert!(!publish(&issuer, began, &other, urgent));
     }
+}
+
+/// Starts a routine job, and gives it the time to end. One that gives way, or is slow, is left running.
+fn race(issuer: &Issuer, name: &str, jobs: &Mutex<Vec<JoinHandle<()>>>) {
+    let (issuer, name, (running, ended)) = (issuer.clone(), class(name), mpsc::channel::<()>());
+    let mut jobs = jobs.lock().unwrap();
+    let bundle = noise(jobs.len() as u64, 100);
+    jobs.push(thread::spawn(move || drop((issuer.publish(&name, bundle, false, START), running))));
+    let _ = ended.recv_timeout(Duration::from_secs(3));
+}
+
+#[test]
+fn a_revocation_that_is_slower_to_build_than_the_jobs_of_its_class_is_not_built_for_ever() {
+    let (rig, [deny, _], jobs) = (Rig::new(1), versions(), Mutex::new(Vec::new()));
+    let decision = Decision { content: Content::Bundle(deny), urgent: true, now: START };
+    let slowly = |stage| {
+        if stage == Stage::Signing {
+            assert!(jobs.lock().unwrap().len() < 10, "it starves");
+            race(&rig.issuer, "list", &jobs);
+        }
+    };
+    rig.issuer.decide(rig.issuer.begin(&class("list")).unwrap(), &decision, &slowly).unwrap();
+    jobs.into_inner().unwrap().into_iter().for_each(|job| job.join().unwrap());
+}
+
+#[test]
+fn a_job_that_is_slower_to_commit_than_those_of_another_class_gets_its_turn() {
+    let (dir, [bundle, _], jobs) = (tempfile::tempdir().unwrap(), versions(), Arc::new(Mutex::new(Vec::new())));
+    let ([issuer, _], bucket) = pair(dir.path());
+    let (other, others, slow) = (issuer.clone(), jobs.clone(), thread::current().id());
+    *bucket.meanwhile.lock().unwrap() = Box::new(move || {
+        if thread::current().id() == slow {
+            assert!(others.lock().unwrap().len() < 20, "it starves");
+            race(&other, "other", &others);
+        }
+    });
+    assert!(publish(&issuer, Moment::now(), &bundle, false));
+    jobs.lock().unwrap().drain(..).for_each(|job| job.join().unwrap());
 }
