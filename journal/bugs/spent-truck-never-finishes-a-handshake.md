@@ -44,3 +44,11 @@ Neither was built.
 ## Wrong guess
 
 That the wipe, the restore or the gateway of 3f2bd40 was needed. The tests have none of them.
+
+## What is left
+
+Those states had the locked part of the reserve. So had 16 more, with up to four echoes lost and clocks that ran 20 times as fast, which took 9 to 442 s.
+
+With that part spent too, the truck is let in as soon, but a revocation of 1,538 bytes took 916 to 1,783 s in five such runs. The reserve's refill
+of 2.8 bytes a second would pay for it in a computed 550 s. A list of the frames showed that the truck goes on reporting to each gateway meanwhile, at 96
+bytes each time, although it can ask for no symbol yet. Holding those reports back was not tried.
