@@ -1,17 +1,21 @@
 //! Every sequence of mishaps up to a depth, explored with Stateright. `DRIFTCAST_DEPTH` sets another depth for
-//! the check of all steps.
+//! the checks of all steps.
 
+mod rollouts;
 mod world;
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use self::world::{OldRule, Order, Request, Step, World, answers, bundle_of};
+use self::rollouts::Act;
+use self::world::{OldRule, Order, Request, Step, World, answers, decision_of, digest};
 use super::Source;
 
 const DEPTH: usize = 4;
 const KIND_DEPTH: usize = 7;
 
 struct Mishaps {
+    /// What has happened before the exploration starts.
+    opening: Vec<Step>,
     steps: Vec<Step>,
     depth: usize,
     old_rule: Option<OldRule>,
@@ -42,8 +46,8 @@ fn broken_promise(world: &World) -> Option<&'static str> {
     let is_merged = calm.spares.iter().all(|spare| (&spare.history, spare.epoch) == (&merged.history, merged.epoch))
         && survivors.all(|(mark, source)| merged.history.marks.get(mark).is_some_and(|kept| kept <= source));
 
-    let includes = &calm.truths[bundle_of(&winner)].includes;
-    let known: Vec<_> = merged.history.marks.keys().map(bundle_of).collect();
+    let includes = &calm.truths[decision_of(&winner)].includes;
+    let known: Vec<_> = merged.history.marks.keys().map(decision_of).collect();
     // A decision that is lost from every replica and device may have replaced any lower one. That hides a revocation
     // only behind a winner that is taken for another signer's, which `issuer status` shows.
     let is_anothers = matches!(source, Source::Stranger | Source::Colleague);
@@ -54,9 +58,18 @@ fn broken_promise(world: &World) -> Option<&'static str> {
     };
     let is_loud = has_alarm || known.iter().all(|place| includes.contains(place) || is_hidden(place));
     let is_known = |lost| known.iter().any(|place| calm.truths[*place].includes.contains(lost));
-    let is_reported = calm.given_up.iter().all(|(lost, by)| *by != bundle_of(&winner) || is_known(lost));
-    let is_in_force = |world: &World, bundle| world.devices.iter().all(|device| bundle_of(&device.active) == bundle);
-    let agree = is_in_force(&calm, bundle_of(&calm.devices[0].active));
+    let is_reported = calm.given_up.iter().all(|(lost, by)| *by != decision_of(&winner) || is_known(lost));
+    // A lost widening hides that a promotion carries a rollout on. Only an urgent cancellation is proof against that.
+    let is_overridden = |place: &usize| {
+        calm.revives(decision_of(&winner), *place) && (calm.truths[*place].is_urgent || lost().next().is_none())
+    };
+    let is_in_force = |world: &World, decision| {
+        world.devices.iter().enumerate().all(|(number, device)| {
+            decision_of(&device.active) == decision
+                && device.floor(&world.truths).rank.content == digest(world.bundle_for(number, &device.active))
+        })
+    };
+    let agree = is_in_force(&calm, decision_of(&calm.devices[0].active));
 
     let mut settled = calm.clone();
     if has_alarm {
@@ -74,9 +87,12 @@ fn broken_promise(world: &World) -> Option<&'static str> {
         ("every decision that survives in a replica reaches all of them", has_ended && is_merged),
         ("no urgent decision loses to an ordinary one", known.iter().all(|it| answers(&calm.truths, &winner, *it))),
         ("a decision gives way to one that did not know of it only with an alarm", is_loud),
-        ("without an alarm, every device has the winner", has_alarm || is_in_force(&calm, bundle_of(&winner))),
+        ("without an alarm, every device has the winner", has_alarm || is_in_force(&calm, decision_of(&winner))),
         ("devices agree if the winner is in the log", source != Source::Log || agree),
-        ("one urgent publication ends any alarm", !still_has_alarm && is_in_force(&settled, bundle_of(&last))),
+        ("one urgent publication ends any alarm", !still_has_alarm && is_in_force(&settled, decision_of(&last))),
+        ("no device takes a rollout after its urgent cancellation", !calm.has_revived),
+        ("no rollout wins once its cancellation is known", !known.iter().any(is_overridden)),
+        ("a widening or a repeat drops no device", !calm.has_dropped),
     ];
     promises.into_iter().find_map(|(promise, is_kept)| (!is_kept).then_some(promise))
 }
@@ -93,7 +109,11 @@ impl Model for Mishaps {
     type Action = Step;
 
     fn init_states(&self) -> Vec<Self::State> {
-        [false, true].map(|is_urgent| (World::new(is_urgent, self.old_rule), 0)).into()
+        let mut states = [false, true].map(|is_urgent| (World::new(is_urgent, self.old_rule), 0));
+        for (world, _) in &mut states {
+            self.opening.iter().for_each(|step| world.take(*step));
+        }
+        states.into()
     }
 
     fn actions(&self, (_, taken): &Self::State, actions: &mut Vec<Step>) {
@@ -116,9 +136,12 @@ impl Model for Mishaps {
 
 /// The promise that some sequence of at most `depth` steps breaks, and that sequence.
 fn check(steps: Vec<Step>, depth: usize, old_rule: Option<OldRule>) -> Option<(&'static str, Vec<Step>)> {
+    explore(Mishaps { opening: Vec::new(), steps, depth, old_rule })
+}
+
+fn explore(mishaps @ Mishaps { depth, old_rule, .. }: Mishaps) -> Option<(&'static str, Vec<Step>)> {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4));
-    let builder =
-        Mishaps { steps, depth, old_rule }.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures);
+    let builder = mishaps.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures);
     let checker = builder.spawn_dfs().join();
     println!("{} states to depth {depth}, with {old_rule:?}", checker.unique_state_count());
     let path = checker.discovery("promises")?;
@@ -128,8 +151,11 @@ fn check(steps: Vec<Step>, depth: usize, old_rule: Option<OldRule>) -> Option<(&
 #[test]
 #[ignore = "takes minutes"]
 fn no_sequence_of_mishaps_breaks_a_promise() {
-    let depth = std::env::var("DRIFTCAST_DEPTH").map_or(DEPTH, |depth| depth.parse().unwrap());
-    assert_eq!(check(all_steps(), depth, None), None);
+    assert_eq!(check(all_steps(), depth(), None), None);
+}
+
+fn depth() -> usize {
+    std::env::var("DRIFTCAST_DEPTH").map_or(DEPTH, |depth| depth.parse().unwrap())
 }
 
 /// The steps that `allows` picks, with the routine ones. So few can be explored to a greater depth.
@@ -188,4 +214,64 @@ fn a_winner_that_is_signed_again_displaces_none_of_its_successors() {
     let steps =
         all_steps().into_iter().filter(|step| apart(*step) && !matches!(step, Step::Publish(_, Request::ReplyLost)));
     assert_eq!(check(steps.chain([Step::BackUp]).collect(), KIND_DEPTH, None), None);
+}
+
+/// A machine without the bucket can only halt a rollout, and only a halt can be urgent.
+fn rollout_steps() -> Vec<Step> {
+    let mut steps = vec![Step::Dawn];
+    for step in all_steps() {
+        let Step::Publish(order, request) = step else { continue };
+        let roll = |act, is_hurried| Step::Roll { act, order, request, is_hurried };
+        steps.push(roll(Act::Halt, false));
+        if !order.is_urgent && request != Request::Outage {
+            steps.extend([Act::Stage, Act::Schedule, Act::Widen, Act::Promote].map(|act| roll(act, false)));
+            steps.extend([Act::Stage, Act::Widen].map(|act| roll(act, true)));
+        }
+    }
+    steps
+}
+
+/// Explores from just after a stage or a schedule that both machines, the backup and a truck have.
+fn check_rollouts(allows: impl Fn(Step) -> bool, depth: usize) {
+    let steps: Vec<_> = all_steps().into_iter().chain(rollout_steps()).filter(|step| allows(*step)).collect();
+    let (order, request) = (Order { machine: 0, is_urgent: false, is_skewed: false }, Request::Answered);
+    for act in [Act::Stage, Act::Schedule] {
+        let start = Step::Roll { act, order, request, is_hurried: true };
+        let opening = vec![start, Step::Sync(1), Step::BackUp, Step::Carry { machine: 0, truck: 1 }];
+        assert_eq!(explore(Mishaps { opening, steps: steps.clone(), depth, old_rule: None }), None, "after {act:?}");
+    }
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn no_sequence_of_mishaps_around_a_rollout_breaks_a_promise() {
+    let is_common = |step| match step {
+        Step::Publish(_, request) => request != Request::ReplyLost,
+        Step::Roll { act, request, is_hurried, .. } => {
+            request != Request::ReplyLost && !is_hurried && !matches!(act, Act::Stage | Act::Schedule)
+        }
+        _ => !matches!(step, Step::Begin { .. }),
+    };
+    check_rollouts(|_| true, depth() - 2);
+    check_rollouts(is_common, depth() - 1);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn a_cancelled_rollout_stays_so_through_restores_and_outages_to_a_greater_depth() {
+    let is_plain = |order: Order, request| (order.machine, order.is_skewed, request) == (0, false, Request::Answered);
+    let carries_on = move |step| match step {
+        Step::Roll { act: Act::Widen | Act::Promote, order, request, is_hurried: false } => is_plain(order, request),
+        _ => matches!(step, Step::Dawn | Step::Rotate(0) | Step::Carry { machine: 0, truck: 1 }),
+    };
+    let restores = |step| match step {
+        Step::Roll { act: Act::Halt, order, request, .. } => is_plain(order, request),
+        _ => matches!(step, Step::Restore { machine: true, bucket: true } | Step::Confer(0) | Step::Meet(1)),
+    };
+    let outages = |step| match step {
+        Step::Roll { act: Act::Halt, order, request, .. } => (order.machine, request) == (1, Request::Outage),
+        _ => matches!(step, Step::Sync(1) | Step::Carry { machine: 1, truck: 1 }),
+    };
+    check_rollouts(|step| carries_on(step) || restores(step), KIND_DEPTH - 1);
+    check_rollouts(|step| carries_on(step) || outages(step), KIND_DEPTH - 1);
 }

@@ -3,10 +3,11 @@
 
 use std::collections::BTreeSet;
 
-use driftcast_format::statement::{BlindSpot, Lineage, Place, Rank};
+use driftcast_format::statement::{BlindSpot, Lineage, Place, Rank, STAGED_STEP};
 use driftcast_format::{Timestamp, Version};
 
-use crate::history::{Arrivals, History, Mark, Sight, Source};
+use super::rollouts::{Act, Offer, Terms, record};
+use crate::history::{Arrivals, Digest, History, Lane, Mark, Sight, Source};
 
 /// Shorter than [`SKEW_CS`].
 const TICK_CS: u64 = 200;
@@ -48,6 +49,15 @@ pub enum Request {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Step {
     Publish(Order, Request),
+    /// A decision about a rollout. If it is hurried, the next step comes before the clock has passed its staged version.
+    Roll {
+        act: Act,
+        order: Order,
+        request: Request,
+        is_hurried: bool,
+    },
+    /// The date of every schedule comes.
+    Dawn,
     /// Starts a slow job, whose first request is answered at once or only at its commit.
     Begin {
         order: Order,
@@ -85,12 +95,14 @@ pub struct Replica {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Device {
+    /// The general release of the statement that it runs.
     pub active: Mark,
+    pub runs_staged: bool,
     /// What it passes on besides.
-    newest: Mark,
+    pub newest: Mark,
     /// An urgent release that the active one displaced without knowing of it.
     displaced: Option<Mark>,
-    epoch: u32,
+    pub epoch: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -103,9 +115,10 @@ struct Job {
     earlier: usize,
 }
 
-/// The truth about one decision. Its place in the list is its bundle.
+/// The truth about one decision. Its marks have its place in the list as their position.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Truth {
+    pub offer: Offer,
     pub is_urgent: bool,
     pub began_cs: u64,
     pub version: Version,
@@ -121,6 +134,10 @@ pub struct Truth {
 pub struct World {
     old_rule: Option<OldRule>,
     true_cs: u64,
+    /// The time until the next command begins.
+    pause_cs: u64,
+    /// Whether the date of the schedules has come.
+    pub is_due: bool,
     pub spares: [Replica; 2],
     pub bucket: Replica,
     /// Of the first machine and the bucket.
@@ -144,10 +161,18 @@ pub struct World {
     pub given_up: BTreeSet<(usize, usize)>,
     /// Whether a device has left an urgent decision for one that began before it.
     pub has_gone_back: bool,
+    /// Whether a device has taken a rollout, or its promotion, after an urgent decision that cancelled it.
+    pub has_revived: bool,
+    /// Whether a device has left a staged bundle for the general one of a statement that still gives it the former.
+    pub has_dropped: bool,
 }
 
-pub fn bundle_of(mark: &Mark) -> usize {
-    mark.rank.content.0[0].into()
+pub fn decision_of(mark: &Mark) -> usize {
+    mark.position as usize
+}
+
+pub fn digest(bundle: usize) -> Digest {
+    ([bundle as u8, 1, 1, 1, 1, 1, 1, 1], false)
 }
 
 impl Replica {
@@ -192,11 +217,13 @@ impl World {
     /// Every replica and device has one first decision.
     pub fn new(is_urgent: bool, old_rule: Option<OldRule>) -> Self {
         let (true_cs, mut replica) = (180_000_000_000, Replica { epoch: 1, ..Replica::default() });
-        let first = next_mark(&replica, 0, is_urgent, Timestamp(true_cs));
+        let first = next_mark(&replica, [0; 2], is_urgent, Timestamp(true_cs), Lane::Only);
         replica.history.add(first.clone(), Source::Log);
         Self {
             old_rule,
             true_cs: true_cs + 100_000,
+            pause_cs: TICK_CS,
+            is_due: false,
             spares: [(); 2].map(|()| replica.clone()),
             backup: [(); 2].map(|()| replica.clone()),
             bucket: replica,
@@ -205,12 +232,14 @@ impl World {
             last_epoch: 1,
             devices: [(); 3].map(|()| Device {
                 active: first.clone(),
+                runs_staged: false,
                 newest: first.clone(),
                 displaced: None,
                 epoch: 1,
             }),
             job: None,
             truths: vec![Truth {
+                offer: Offer::default(),
                 is_urgent,
                 began_cs: true_cs,
                 version: first.rank.version,
@@ -225,6 +254,8 @@ impl World {
             has_returned: false,
             given_up: BTreeSet::new(),
             has_gone_back: false,
+            has_revived: false,
+            has_dropped: false,
         }
     }
 
@@ -232,11 +263,24 @@ impl World {
         match step {
             Step::Publish(order, request) => {
                 let job = self.begin(order, request != Request::Outage);
-                self.commit(job, request);
+                self.commit(job, Act::Publish, request);
+            }
+            Step::Roll { act, order, request, is_hurried } => {
+                if self.offer(&self.read(order.machine, request), act).is_some() {
+                    let job = self.begin(order, request != Request::Outage);
+                    self.commit(job, act, request);
+                    self.pause_cs = if is_hurried { STAGED_STEP / 2 } else { TICK_CS };
+                }
+            }
+            Step::Dawn => {
+                self.is_due = self.truths.iter().any(|truth| matches!(truth.offer.staged, Some((_, Terms::Date))));
+                (0..self.devices.len()).for_each(|number| self.try_staged(number));
             }
             Step::Begin { order, is_answered } if self.job.is_none() => self.job = Some(self.begin(order, is_answered)),
             Step::Begin { .. } => {}
-            Step::Commit => self.job.take().into_iter().for_each(|job| self.commit(job, Request::Answered)),
+            Step::Commit => {
+                self.job.take().into_iter().for_each(|job| self.commit(job, Act::Publish, Request::Answered))
+            }
             Step::Sync(machine) => self.sync(machine),
             Step::Rotate(machine) => {
                 self.sync(machine);
@@ -306,7 +350,7 @@ impl World {
     }
 
     fn begin(&mut self, order: Order, is_answered: bool) -> Job {
-        self.true_cs += TICK_CS;
+        self.true_cs += std::mem::replace(&mut self.pause_cs, TICK_CS);
         let began = Timestamp(self.true_cs - u64::from(order.is_skewed) * SKEW_CS);
         let seen = is_answered.then(|| self.seen(order.machine, self.true_cs, true));
         Job { order, began, began_cs: self.true_cs, seen, earlier: self.truths.len() }
@@ -319,11 +363,17 @@ impl World {
         seen
     }
 
-    fn commit(&mut self, job: Job, request: Request) {
-        let (Order { machine, mut is_urgent, .. }, mut replica) = (job.order, self.spares[job.order.machine].clone());
+    fn read(&self, machine: usize, request: Request) -> Replica {
+        let mut replica = self.spares[machine].clone();
         if request != Request::Outage {
             replica.merge(&self.bucket);
         }
+        replica
+    }
+
+    fn commit(&mut self, job: Job, act: Act, request: Request) {
+        let (Order { machine, mut is_urgent, .. }, mut replica) = (job.order, self.read(job.order.machine, request));
+        let Some(offer) = self.offer(&replica, act) else { return };
         let mut seen = job.seen.unwrap_or_else(|| match self.old_rule {
             Some(OldRule::StartsAtFirstAnswer) => replica.history.clone(),
             _ => self.seen(machine, job.began_cs, request != Request::Outage),
@@ -341,21 +391,40 @@ impl World {
         if self.old_rule == Some(OldRule::LeapsACentury) && self.may_leap == Some(true) && machine == 0 {
             (self.may_leap, is_urgent, now.0) = (Some(false), true, now.0 + CENTURY_CS);
         }
-        let mark = Mark { issued: job.began, ..next_mark(&replica, self.truths.len(), is_urgent, now) };
+        // Decisions with bundles of their own must be told apart even under one version. Those of a rollout need lanes.
+        let lane = match request {
+            _ if act == Act::Publish && self.truths.iter().all(|truth| truth.offer.staged.is_none()) => Lane::Only,
+            Request::Outage => Lane::Apart(machine as u8),
+            _ => Lane::Shared,
+        };
+        let mark = next_mark(&replica, [self.truths.len(), offer.general], is_urgent, now, lane);
+        let mark = Mark { issued: job.began, ..mark };
+        // Two decisions with one version and one general bundle have one name, so no history can tell them apart.
+        if self.truths.iter().any(|truth| (truth.version, truth.offer.general) == (mark.rank.version, offer.general)) {
+            return;
+        }
 
-        let replaced = replica.history.marks.keys().flat_map(|mark| &self.truths[bundle_of(mark)].includes);
+        let replaced = replica.history.marks.keys().flat_map(|mark| &self.truths[decision_of(mark)].includes);
         let mut includes: BTreeSet<_> = replaced.copied().collect();
         let mut unseen = includes.iter().filter(|place| **place >= job.earlier);
         self.has_replaced_unseen |= unseen.any(|place| !is_urgent || self.truths[*place].is_urgent);
         self.has_replaced_unreviewed |= !is_urgent && self.has_unreviewed(&replica.history);
         includes.insert(self.truths.len());
         let (version, sight) = (mark.rank.version, replica.sight());
-        let spots_of = |head: &Mark| &self.truths[bundle_of(head)].blind_spots[..];
+        let spots_of = |head: &Mark| &self.truths[decision_of(head)].blind_spots[..];
         let blind_spots = replica.history.blind_spots(spots_of, version, is_urgent, sight);
         let is_after_restore = sight != Sight::Clear;
-        self.truths.push(Truth { is_urgent, began_cs: job.began_cs, version, includes, is_after_restore, blind_spots });
+        self.truths.push(Truth {
+            offer,
+            is_urgent,
+            began_cs: job.began_cs,
+            version,
+            includes,
+            is_after_restore,
+            blind_spots,
+        });
         replica.restores[1] = replica.restores[0];
-        replica.history.add(mark, Source::Log);
+        record(&self.truths, &mut replica.history, mark, Source::Log);
         if request != Request::Outage {
             self.bucket.write(&replica, (request == Request::Answered).then_some(self.true_cs));
         }
@@ -376,10 +445,10 @@ impl World {
 
     /// Whether, in truth, it has an urgent decision that no logged one includes, or that one of its latest leaves out.
     fn has_unreviewed(&self, history: &History) -> bool {
-        let includes = |mark: &Mark, place| self.truths[bundle_of(mark)].includes.contains(&place);
+        let includes = |mark: &Mark, place| self.truths[decision_of(mark)].includes.contains(&place);
         let is_latest =
-            |mark: &&Mark| history.marks.keys().all(|it| it.id() == mark.id() || !includes(it, bundle_of(mark)));
-        history.marks.keys().filter(|mark| mark.is_urgent()).map(bundle_of).any(|urgent| {
+            |mark: &&Mark| history.marks.keys().all(|it| it.id() == mark.id() || !includes(it, decision_of(mark)));
+        history.marks.keys().filter(|mark| mark.is_urgent()).map(decision_of).any(|urgent| {
             !history.marks.iter().any(|(mark, source)| *source == Source::Log && includes(mark, urgent))
                 || history.marks.keys().filter(is_latest).any(|latest| !includes(latest, urgent))
         })
@@ -402,7 +471,7 @@ impl World {
         if let Some(renewal) = history.renewal(&|_| true, Version::new(*epoch, 0), history)
             && (is_lapsed || is_obstructed)
         {
-            history.add(renewal, Source::Log);
+            record(&self.truths, history, renewal, Source::Log);
         }
     }
 
@@ -414,7 +483,8 @@ impl World {
                 spare.history.strays.insert(mark.id());
             }
             if !spare.history.knows(mark) {
-                spare.history.add(mark.clone(), spare.source_of(mark, machine));
+                let source = spare.source_of(mark, machine);
+                record(&self.truths, &mut spare.history, mark.clone(), source);
             }
         }
         self.spares[machine].write(&spare, Some(self.true_cs));
@@ -435,54 +505,74 @@ impl World {
         }
     }
 
-    fn receive<'a>(&mut self, device: usize, epoch: u32, marks: impl IntoIterator<Item = &'a Mark>) {
-        let device = &mut self.devices[device];
-        device.epoch = device.epoch.max(epoch);
-        for mark in marks.into_iter().filter(|mark| mark.rank.version.epoch() == device.epoch) {
-            if mark.rank.version > device.newest.rank.version {
-                device.newest = mark.clone();
+    fn receive<'a>(&mut self, number: usize, epoch: u32, marks: impl IntoIterator<Item = &'a Mark>) {
+        let epoch = self.devices[number].epoch.max(epoch);
+        self.devices[number].epoch = epoch;
+        for mark in marks.into_iter().filter(|mark| mark.rank.version.epoch() == epoch) {
+            if mark.rank.version > self.devices[number].newest.rank.version {
+                self.devices[number].newest = mark.clone();
+                self.try_staged(number);
             }
-            let (mut held, floor) = (device.active.clone(), device.active.rank);
+            let mut held = self.devices[number].floor(&self.truths);
             if self.old_rule == Some(OldRule::HighestVersionWins) {
                 held.rank.urgent = Version::NONE;
             }
-            if mark.rank.version > floor.version && mark.may_follow(&held) {
-                let overrules = mark.rank.decision.epoch() > floor.version.epoch();
-                self.has_undone_urgent |= !overrules && !answers(&self.truths, mark, bundle_of(&device.active));
-                let [had, has] = [&device.active, mark].map(|mark| &self.truths[bundle_of(mark)]);
-                self.has_gone_back |= had.is_urgent && has.began_cs < had.began_cs;
-                self.has_returned |= had != has && had.includes.contains(&bundle_of(mark));
-                let earlier = || has.includes.iter().filter(|it| **it != bundle_of(mark)).map(|it| &self.truths[*it]);
-                let is_forgotten = !has.includes.contains(&bundle_of(&held))
-                    && has
-                        .includes
-                        .iter()
-                        .map(|it| &self.truths[*it])
-                        .filter(|it| it.is_urgent && it.version > had.version)
-                        .min_by_key(|it| it.version)
-                        .is_some_and(|first| first.is_after_restore);
-                if had.is_urgent
-                    && had.version != has.version
-                    && mark.rank.version.epoch() == floor.version.epoch()
-                    && mark.lineage.restates.is_none()
-                    && (is_forgotten || earlier().all(|it| it.version < had.version))
-                {
-                    self.given_up.insert((bundle_of(&held), bundle_of(mark)));
-                }
-                if mark.rank.version.epoch() > floor.version.epoch() {
-                    self.given_up.retain(|(_, by)| *by != bundle_of(mark));
-                }
-                let displaced = [held].into_iter().chain(device.displaced.take());
-                device.displaced = displaced.filter(|it| overlooks(&self.truths, mark, it)).max();
-                device.active = mark.clone();
+            if mark.rank.version > held.rank.version && mark.may_follow(&held) {
+                self.activate(number, mark, false);
             }
         }
+    }
+
+    fn try_staged(&mut self, number: usize) {
+        if self.takes_staged(number) {
+            self.activate(number, &self.devices[number].newest.clone(), true);
+        }
+    }
+
+    fn activate(&mut self, number: usize, mark: &Mark, is_staged: bool) {
+        let (mut held, floor) = (self.devices[number].active.clone(), self.devices[number].floor(&self.truths).rank);
+        if self.old_rule == Some(OldRule::HighestVersionWins) {
+            held.rank.urgent = Version::NONE;
+        }
+        let overrules = mark.rank.decision.epoch() > floor.version.epoch();
+        self.has_undone_urgent |= !overrules && !answers(&self.truths, mark, decision_of(&held));
+        let [had, has] = [&held, mark].map(|mark| &self.truths[decision_of(mark)]);
+        self.has_gone_back |= had.is_urgent && has.began_cs < had.began_cs;
+        self.has_returned |= had != has && had.includes.contains(&decision_of(mark));
+        let is_revoked = |by: &usize| self.truths[*by].is_urgent && self.revives(decision_of(mark), *by);
+        self.has_revived |= !overrules && had.includes.iter().any(is_revoked);
+        let is_still_given = floor.content == digest(self.bundle_for(number, mark));
+        self.has_dropped |= is_still_given && !is_staged && mark.rank.content != floor.content;
+        let earlier = || has.includes.iter().filter(|it| **it != decision_of(mark)).map(|it| &self.truths[*it]);
+        let is_forgotten = !has.includes.contains(&decision_of(&held))
+            && has
+                .includes
+                .iter()
+                .map(|it| &self.truths[*it])
+                .filter(|it| it.is_urgent && it.version > had.version)
+                .min_by_key(|it| it.version)
+                .is_some_and(|first| first.is_after_restore);
+        if had.is_urgent
+            && had.version != has.version
+            && mark.rank.version.epoch() == floor.version.epoch()
+            && mark.lineage.restates.is_none()
+            && (is_forgotten || earlier().all(|it| it.version < had.version))
+        {
+            self.given_up.insert((decision_of(&held), decision_of(mark)));
+        }
+        if mark.rank.version.epoch() > floor.version.epoch() {
+            self.given_up.retain(|(_, by)| *by != decision_of(mark));
+        }
+        let device = &mut self.devices[number];
+        let displaced = [held].into_iter().chain(device.displaced.take());
+        device.displaced = displaced.filter(|it| overlooks(&self.truths, mark, it)).max();
+        (device.active, device.runs_staged) = (mark.clone(), is_staged);
     }
 }
 
 /// As its statement does, which has the blind spots that a mark lacks.
 fn overlooks(truths: &[Truth], mark: &Mark, lower: &Mark) -> bool {
-    let lineage = Lineage { blind_spots: truths[bundle_of(mark)].blind_spots.clone(), ..mark.lineage.clone() };
+    let lineage = Lineage { blind_spots: truths[decision_of(mark)].blind_spots.clone(), ..mark.lineage.clone() };
     lower.rank.version < mark.rank.version
         && lower.rank.version.epoch() == mark.rank.version.epoch()
         && Place { lineage: &lineage, ..mark.place() }.overlooks(lower.rank.urgent)
@@ -491,15 +581,22 @@ fn overlooks(truths: &[Truth], mark: &Mark, lower: &Mark) -> bool {
 /// Whether `mark` includes every urgent decision that `earlier` does, or for each that it lacks an urgent one
 /// which that had not replaced.
 pub fn answers(truths: &[Truth], mark: &Mark, earlier: usize) -> bool {
-    let (has, had) = (&truths[bundle_of(mark)].includes, &truths[earlier].includes);
+    let (has, had) = (&truths[decision_of(mark)].includes, &truths[earlier].includes);
     let is_urgent = |place: &&usize| truths[**place].is_urgent;
     had.difference(has)
         .filter(is_urgent)
         .all(|lacked| has.difference(&truths[*lacked].includes).any(|it| is_urgent(&it)))
 }
 
-fn next_mark(Replica { history, epoch, .. }: &Replica, bundle: usize, is_urgent: bool, now: Timestamp) -> Mark {
-    let (version, (lineage, included)) = (history.next_version(*epoch, now).unwrap(), history.succession());
-    let (urgent, content) = (if is_urgent { version } else { included }, ([bundle as u8, 1, 1, 1, 1, 1, 1, 1], false));
-    Mark { rank: Rank { version, decision: version, urgent, content }, issued: now, position: 0, lineage }
+fn next_mark(
+    Replica { history, epoch, .. }: &Replica,
+    [decision, bundle]: [usize; 2],
+    is_urgent: bool,
+    now: Timestamp,
+    lane: Lane,
+) -> Mark {
+    let (version, (lineage, included)) =
+        (lane.from(history.next_version(*epoch, now).unwrap()).unwrap(), history.succession());
+    let (urgent, content) = (if is_urgent { version } else { included }, digest(bundle));
+    Mark { rank: Rank { version, decision: version, urgent, content }, issued: now, position: decision as u64, lineage }
 }
