@@ -11,6 +11,8 @@ use crate::replica::line::{Line, Record};
 use crate::replica::state::Signed;
 
 const FORMAT: u32 = 1;
+/// The format of a log that has a rollout. An earlier program must refuse that, since it would not show the staged bundle.
+const ROLLOUT_FORMAT: u32 = 2;
 /// The limit on the file, which has room for about 700,000 lines.
 pub const MAX_TRAIL_BYTES: u64 = 1_000_000_000;
 /// A parsed line takes many times its length in memory. Only the header may be longer.
@@ -52,13 +54,19 @@ struct Exported {
     statement: Option<Signed>,
 }
 
+impl From<Line> for Exported {
+    fn from(Line { record, statement, attestation }: Line) -> Self {
+        Self { record, attestation, statement: statement.map(Signed) }
+    }
+}
+
 /// Why a file cannot be audited at all.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message describes it")]
 pub enum TrailError {
     #[error("it does not start with the header that `driftcast issuer log --export` writes")]
     NoHeader,
-    #[error("it has format {0}, and this program reads only format {FORMAT}; upgrade it")]
+    #[error("it has format {0}, and this program reads only formats {FORMAT} and {ROLLOUT_FORMAT}; upgrade it")]
     UnknownFormat(u32),
     #[error("line {line} of the file is altered or damaged: {cause}")]
     Damaged { line: usize, cause: String },
@@ -72,14 +80,14 @@ impl Trail {
 
     pub(super) fn new(fleet: String, roots: Vec<Signed>, newest: Vec<Signed>, lines: Vec<Line>) -> Self {
         let (count, pages) = (lines.len(), BTreeMap::new());
-        Self { header: Header { driftcast_log: FORMAT, fleet, lines: count, roots, newest, pages }, lines }
+        let driftcast_log =
+            if lines.iter().any(|line| line.record.rollout.is_some()) { ROLLOUT_FORMAT } else { FORMAT };
+        Self { header: Header { driftcast_log, fleet, lines: count, roots, newest, pages }, lines }
     }
 
     /// The file's text.
     pub fn to_text(&self) -> String {
-        let export = |Line { record, statement, attestation }| {
-            json(&Exported { record, attestation, statement: statement.map(Signed) })
-        };
+        let export = |line| json(&Exported::from(line));
         [json(&self.header)].into_iter().chain(self.lines.iter().cloned().map(export)).collect()
     }
 
@@ -103,7 +111,7 @@ impl Trail {
         let mut rows = (1..).zip(text.lines()).filter(|(_, row)| !row.trim().is_empty());
         let first = rows.next().ok_or(TrailError::NoHeader)?;
         let header = match parse(first, MAX_HEADER_BYTES).map_err(|_| TrailError::NoHeader)? {
-            Format { driftcast_log: FORMAT } => parse(first, MAX_HEADER_BYTES)?,
+            Format { driftcast_log: FORMAT | ROLLOUT_FORMAT } => parse(first, MAX_HEADER_BYTES)?,
             Format { driftcast_log: other } => return Err(TrailError::UnknownFormat(other)),
         };
         Ok(Self { header, lines: rows.map(parse_line).collect::<Result<_, _>>()? })
@@ -123,13 +131,13 @@ fn json(value: &impl Serialize) -> String {
 }
 
 fn parse_line(row @ (line, _): (usize, &str)) -> Result<Line, TrailError> {
-    let exported: Exported = parse(row, MAX_LINE_BYTES)?;
+    let Exported { record, attestation, statement } = parse(row, MAX_LINE_BYTES)?;
+    let parsed = Line { record, attestation, statement: statement.map(|signed| signed.0) }.with_stated_rollout();
     // Whoever reads the file would take a field that the audit had skipped to be signed.
-    if serde_json::to_value(&exported).ok() != Some(parse::<Value>(row, MAX_LINE_BYTES)?) {
+    if serde_json::to_value(Exported::from(parsed.clone())).ok() != Some(parse::<Value>(row, MAX_LINE_BYTES)?) {
         return Err(TrailError::Damaged { line, cause: "a field was added or removed".into() });
     }
-    let Exported { record, attestation, statement } = exported;
-    Ok(Line { record, attestation, statement: statement.map(|signed| signed.0) })
+    Ok(parsed)
 }
 
 fn parse<T: DeserializeOwned>((line, row): (usize, &str), max_bytes: usize) -> Result<T, TrailError> {

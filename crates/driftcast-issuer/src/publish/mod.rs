@@ -1,21 +1,22 @@
 //! Deciding what a class holds: note what it holds now, build the payloads, sign, and commit by one swap of the head.
 
 pub mod advice;
+mod draft;
 pub mod guard;
 pub(crate) mod panels;
 pub(crate) mod rollout;
 mod routine;
 pub(crate) mod schedule;
 
-use driftcast_format::statement::{Audience, Lineage, PublicKey, Release, ReleaseBody, Rollout, RolloutTerms, Trust};
+use driftcast_format::statement::{Audience, Lineage, PublicKey, Release, RolloutTerms, Trust};
 use driftcast_format::{Bytes, ClassName, MAX_BUNDLE_BYTES, MAX_CLASSES, Timestamp, Version, sha256};
 
+use self::draft::{Draft, build, record, resolve, sign_draft};
 use self::rollout::{RolloutRefusal, Step};
+use crate::build;
 use crate::build::stage::Stage;
-use crate::build::{self, Built, Site};
 use crate::clock::Moment;
 use crate::history::{Digest, History, Mark, Sight, Source};
-use crate::keys::Key;
 use crate::naming::DecisionName;
 use crate::replica::arrivals::{self, Evidence};
 use crate::replica::attestation::LineKind;
@@ -25,10 +26,9 @@ use crate::replica::line::Record;
 use crate::replica::machine::Machine;
 use crate::replica::rollout_report::RolloutReport;
 use crate::replica::shelf::Shelf;
-use crate::replica::state::{Entry, Files};
+use crate::replica::state::Entry;
 use crate::replica::status::{self, Conflict};
 use crate::replica::{authorship, awareness, signing, upkeep, void};
-use crate::roots::revocation;
 use crate::{IssuerError, MAX_NAMES, Result};
 
 /// What a class held when a publication was asked for. The publication replaces that, and nothing later.
@@ -155,13 +155,6 @@ struct Basis {
     ends: Option<RolloutReport>,
 }
 
-/// A release that waits for its commit, with its files saved.
-struct Draft {
-    basis: Basis,
-    publication: Publication,
-    files: Files,
-}
-
 /// Notes what the class held when the command `began`. However late the replicas are read, their dates show that.
 pub(crate) fn begin(machine: &Machine, class: &ClassName, began: Moment) -> Result<Start> {
     let cached = machine.stores.shared().map(|_| machine.cached()).transpose()?;
@@ -211,7 +204,7 @@ pub(crate) fn decide(
             return Ok(publication.clone());
         }
         let ledger = machine.verify(state.clone())?;
-        if let Some(standing) = standing(machine, &ledger, class, decision, surely_come(now, past)) {
+        if let Some(standing) = rollout::standing(machine, &ledger, class, decision, surely_come(now, past)) {
             return Ok(standing);
         }
         if start.is_for_date {
@@ -279,32 +272,6 @@ fn refuse_superseded(
     Ok(())
 }
 
-/// The class's own release, if `decision` asks for just that, and nothing would stand in the way of signing it anew.
-fn standing(
-    machine: &Machine,
-    ledger: &Ledger,
-    class: &ClassName,
-    decision: &Decision,
-    surely_come: Timestamp,
-) -> Option<Publication> {
-    rollout::step(machine, ledger, class, decision, surely_come)
-        .ok()
-        .filter(|step| matches!(step, Step::Standing(_)))?;
-    // Publishing a bundle again is the way to put back its files.
-    let (entry, release) = ledger.offered(class)?.clone();
-    release
-        .staged()
-        .into_iter()
-        .chain([&release])
-        .all(|it| revocation::has_payloads(machine, &entry, it))
-        .then_some(())?;
-    let key = ledger.trust.signer_of(&release)?.key;
-    routine::check(machine, ledger, class, key, &decision.content).ok()?;
-    let logged = ledger.state.log.recent().find(|record| record.describes(&release)).cloned();
-    let record = logged.unwrap_or_else(|| Record::new(&release, Some(0), key, None));
-    Some(Publication { release, record, follows: Follows::Own, is_new: false, ends: None, trouble: None })
-}
-
 /// The latest time that has come both by this machine's clock and by a shared store's, for which `past` has.
 fn surely_come(now: Timestamp, past: Option<Timestamp>) -> Timestamp {
     past.map_or(now, |past| past.min(now))
@@ -335,23 +302,6 @@ fn digest(machine: &Machine, ledger: &Ledger, class: &ClassName, content: &Conte
     Some((*sha256(&bundle).first_chunk()?, retires))
 }
 
-/// The bundle that a release of `content` has, and whether it retires the class.
-fn resolve(machine: &Machine, shelf: &Shelf<'_>, content: &Content) -> Result<(Bytes, bool)> {
-    let present = shelf.releases.first();
-    let kept = |release: Option<&Release>, which| {
-        let bundle = release.and_then(|release| build::bundle_of(release, shelf));
-        shelf.check().and(bundle.ok_or(RolloutRefusal::Lost(which)).map_err(refused(shelf.class)))
-    };
-    Ok(match content {
-        Content::Promotion(_) => (kept(present.and_then(Release::staged), "staged")?, false),
-        Content::General if present.is_some_and(|present| !present.retires) => (kept(present, "general")?, false),
-        Content::Bundle(bundle) | Content::Staged(bundle, _) => (check_size(bundle).map(|()| bundle.clone())?, false),
-        Content::Earlier(version) => (earlier_bundle(machine, shelf, &(*version).into())?, false),
-        Content::Named(name) => (earlier_bundle(machine, shelf, name)?, false),
-        Content::Nothing | Content::EmptyForOpa(_) | Content::General => (Bytes::new(), true),
-    })
-}
-
 pub(crate) fn rehearse(
     machine: &Machine,
     class: &ClassName,
@@ -359,7 +309,7 @@ pub(crate) fn rehearse(
     progress: &dyn Fn(Stage),
 ) -> Result<Record> {
     let (ledger, signer) = admit_now(machine, machine.read()?, class)?;
-    if let Some(standing) = standing(machine, &ledger, class, decision, decision.now) {
+    if let Some(standing) = rollout::standing(machine, &ledger, class, decision, decision.now) {
         return Ok(standing.record);
     }
     let basis = basis(machine, &ledger, class, signer, decision, decision.now, None)?;
@@ -544,98 +494,6 @@ fn follows(ledger: &Ledger, class: &ClassName) -> Follows {
         (None, Some((mark, Source::Stranger))) => Follows::Heard(mark.rank.version),
         (None, _) if ledger.state.restores.may_lack_release(class) => Follows::Unknown,
         (None, _) => Follows::Own,
-    }
-}
-
-fn sign_draft(
-    machine: &Machine,
-    class: &ClassName,
-    basis: Basis,
-    content: &Content,
-    key: &Key,
-    progress: &dyn Fn(Stage),
-) -> Result<Draft> {
-    let shelf = Shelf::open(&machine.stores, &basis.trust, class, basis.entry.as_ref())?;
-    let (body, bundles, built) = build(machine, &basis, &shelf, content, progress)?;
-    progress(Stage::Signing);
-    let release = signing::sign(machine, &body, &basis.trust, key)?;
-    let shelf = shelf.with_all_of(&basis.trust, &basis.rivals)?;
-    let (files, record) = (shelf.add(&body, &bundles, &built.added)?, record(machine, &body, &built, key.public()));
-    let publication = Publication {
-        release,
-        record,
-        follows: basis.follows.clone(),
-        is_new: true,
-        ends: basis.ends.clone(),
-        trouble: None,
-    };
-    Ok(Draft { publication, basis, files })
-}
-
-fn record(machine: &Machine, body: &ReleaseBody, built: &Built, key: PublicKey) -> Record {
-    Record { memory: Some(built.memory), ..Record::new(body, built.patch_bytes, key, machine.name.as_deref()) }
-}
-
-/// The release, and its bundles. With a rollout, the costs are the staged bundle's, and the added payloads are of both.
-fn build(
-    machine: &Machine,
-    basis: &Basis,
-    shelf: &Shelf<'_>,
-    content: &Content,
-    progress: &dyn Fn(Stage),
-) -> Result<(ReleaseBody, Vec<Bytes>, Built)> {
-    let class = shelf.class;
-    let has_class = match content {
-        Content::Bundle(_) | Content::Staged(..) => true,
-        Content::Earlier(_) | Content::Named(_) | Content::Promotion(_) | Content::General => basis.entry.is_some(),
-        Content::Nothing | Content::EmptyForOpa(_) => basis.may_exist,
-    };
-    if !has_class {
-        return Err(IssuerError::NoClass(class.clone()));
-    }
-    let (bundle, retires) = resolve(machine, shelf, content)?;
-    let local = machine.stores.without_shared();
-    let local = Shelf::open(&local, &basis.trust, class, basis.entry.as_ref());
-    let content = if retires && matches!(content, Content::General) { &Content::Nothing } else { content };
-    let mut opa = basis.opa.check([shelf, local.as_ref().unwrap_or(shelf)], content, &bundle)?;
-    // The shelf also keeps an older revocation, whose checkpoint devices may have dropped.
-    let recent = &shelf.releases[..shelf.releases.len().min(crate::KEPT_VERSIONS)];
-    let recent = if basis.continues_log && !retires { recent } else { &[] };
-    let Basis { restart_position, leaves_gap, .. } = *basis;
-    let site = Site { recent, restart_position, leaves_gap, shelf, mtu: machine.mtu, now: basis.issued };
-    let does_not_rebuild = || IssuerError::DoesNotRebuild(class.clone());
-    let Some(terms) = basis.terms.clone() else {
-        let built = build::build(&site, &bundle, progress);
-        let built = shelf.check().and(built.ok_or_else(does_not_rebuild))?;
-        return Ok((ReleaseBody { opa, ..body(basis, class, &bundle, retires, &built) }, vec![bundle], built));
-    };
-    let (general, retires) = resolve(machine, shelf, &Content::General)?;
-    let both = build::build_rollout(&site, &general, &bundle, progress);
-    let [own, mut built] = shelf.check().and(both.ok_or_else(does_not_rebuild))?;
-    if let Some((opa, present)) = opa.as_mut().zip(shelf.releases.first().and_then(|it| it.opa.as_ref())) {
-        opa.empty_bundle.clone_from(&present.empty_bundle);
-    }
-    let rollout =
-        Rollout { terms, len: bundle.len() as u64, sha256: sha256(&bundle), delivery: built.delivery.clone() };
-    let body = ReleaseBody { opa, rollout: Some(rollout.into()), ..body(basis, class, &general, retires, &own) };
-    built.added.extend(own.added);
-    Ok((body, vec![general, bundle], built))
-}
-
-fn body(basis: &Basis, class: &ClassName, bundle: &Bytes, retires: bool, built: &Built) -> ReleaseBody {
-    ReleaseBody {
-        class: class.clone(),
-        version: basis.version,
-        urgent: basis.urgent,
-        issued: basis.issued,
-        len: bundle.len() as u64,
-        sha256: sha256(bundle),
-        repeats: None,
-        retires,
-        lineage: basis.lineage.clone(),
-        opa: None,
-        rollout: None,
-        delivery: built.delivery.clone(),
     }
 }
 

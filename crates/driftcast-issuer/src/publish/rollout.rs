@@ -3,10 +3,13 @@
 use driftcast_format::statement::{Audience, Release, Rollout, RolloutTerms};
 use driftcast_format::{ClassName, Timestamp, sha256};
 
-use super::{Content, Decision};
+use super::{Content, Decision, Follows, Publication, routine};
 use crate::history::Mark;
 use crate::replica::ledger::Ledger;
+use crate::replica::line::Record;
 use crate::replica::machine::Machine;
+use crate::replica::status;
+use crate::roots::revocation::has_payloads;
 
 /// Why a rollout cannot be started, promoted or halted.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -55,6 +58,11 @@ pub enum RolloutRefusal {
          rollout. It can still halt a rollout, or publish for everyone"
     )]
     CutOff,
+    #[error(
+        "it has a conflict, so its present bundle or its rollout may be the wrong one. `driftcast issuer status` shows \
+         how to settle that"
+    )]
+    Conflict,
     #[error("a class that needs approvers cannot have staged or scheduled releases")]
     Panel,
     #[error(
@@ -90,6 +98,9 @@ pub(super) fn step(
     let terms = match content {
         Content::Staged(..) | Content::Promotion(_) if *urgent => return Err(RolloutRefusal::Urgent),
         Content::Staged(..) | Content::Promotion(_) if machine.stores.is_cut_off => return Err(RolloutRefusal::CutOff),
+        Content::Staged(..) | Content::Promotion(_) if status::conflict(ledger, class).is_some() => {
+            return Err(RolloutRefusal::Conflict);
+        }
         Content::Staged(_, terms) if is_overdue => {
             return is_due(terms, surely_come).then_some(Step::Plain).ok_or(RolloutRefusal::Overdue);
         }
@@ -128,6 +139,33 @@ pub(super) fn step(
     } else {
         Ok(Step::Staged(terms))
     }
+}
+
+/// The class's own release, if `decision` asks for just that, and nothing would stand in the way of signing it anew.
+pub(super) fn standing(
+    machine: &Machine,
+    ledger: &Ledger,
+    class: &ClassName,
+    decision: &Decision,
+    surely_come: Timestamp,
+) -> Option<Publication> {
+    step(machine, ledger, class, decision, surely_come).ok().filter(|step| matches!(step, Step::Standing(_)))?;
+    // Publishing a bundle again is the way to put back its files.
+    let (entry, release) = ledger.offered(class)?;
+    let mut both = release.staged().into_iter().chain([release]);
+    both.all(|release| has_payloads(machine, entry, release)).then_some(())?;
+    let key = ledger.trust.signer_of(release)?.key;
+    routine::check(machine, ledger, class, key, &decision.content).ok()?;
+    let logged = ledger.state.log.recent().find(|record| record.describes(release)).cloned();
+    let record = logged.unwrap_or_else(|| Record::new(release, Some(0), key, None));
+    Some(Publication {
+        release: release.clone(),
+        record,
+        follows: Follows::Own,
+        is_new: false,
+        ends: None,
+        trouble: None,
+    })
 }
 
 /// Approvers are shown one bundle, so a panel must sign no other.

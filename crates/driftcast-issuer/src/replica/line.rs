@@ -123,6 +123,13 @@ impl Line {
         Self { record, statement: statement.cloned(), attestation: None }
     }
 
+    /// Gives a line that was read the rollout of its statement, which is the only signed copy.
+    pub fn with_stated_rollout(mut self) -> Self {
+        let release = self.statement.as_ref().filter(|_| self.kind().is_release());
+        self.record.rollout = release.and_then(|release| RolloutReport::of(&ReleaseBody::unverified(release).ok()?));
+        self
+    }
+
     /// An earlier program's line does not tell a rollback from a publication.
     pub fn kind(&self) -> LineKind {
         let unattested = if self.record.resigned { LineKind::Repeat } else { LineKind::Publication };
@@ -165,8 +172,7 @@ pub(crate) fn page_hash(page: &str, lines: &[LineHash]) -> LineHash {
 }
 
 /// An earlier program drops every field that it does not know, whenever it writes the catalog, a spare or a page. It
-/// keeps the machine's name as it is, so an attestation and its statement are stored behind that. A rollout is read from
-/// the statement, which the attestation covers.
+/// keeps the machine's name as it is, so an attestation and its statement are stored behind that.
 #[derive(Serialize, Deserialize)]
 struct Stored {
     #[serde(flatten)]
@@ -194,9 +200,6 @@ impl From<Stored> for Line {
             let record = Record { machine: is_named.then(|| name.into()), ..record.clone() };
             Some(Self { record, statement, attestation: Some(attestation) })
         };
-        let mut line = attested().unwrap_or(Self { record, statement, attestation: None });
-        let release = line.statement.as_ref().filter(|_| line.kind().is_release());
-        line.record.rollout = release.and_then(|release| RolloutReport::of(&ReleaseBody::unverified(release).ok()?));
-        line
+        attested().unwrap_or(Self { record, statement, attestation: None }).with_stated_rollout()
     }
 }

@@ -47,10 +47,15 @@ fn a_stage_shows_in_the_status_the_log_and_the_audit_until_it_is_promoted() {
     assert_eq!(status["classes"][0]["rollout"]["stage"], "50%, group:depot");
 
     succeeds(fleet.issuer("log").arg("--export").arg(fleet.path("log")));
-    let audit = succeeds(driftcast().arg("audit").arg(fleet.path("log")).arg("--trust").arg(fleet.trust()));
-    for shown in [audit, succeeds(&mut fleet.issuer("log")), succeeds(&mut fleet.issuer("status"))] {
+    let mut audit = driftcast();
+    audit.arg("audit").arg(fleet.path("log")).arg("--trust").arg(fleet.trust());
+    for shown in [succeeds(&mut audit), succeeds(&mut fleet.issuer("log")), succeeds(&mut fleet.issuer("status"))] {
         assert!(shown.contains(&format!("{}) for 50%, group:depot", &hash("two")[..12])), "{shown}");
     }
+    let altered = fs::read_to_string(fleet.path("log")).unwrap().replace(&hash("two"), &hash("three"));
+    fs::write(fleet.path("log"), altered).unwrap();
+    fails(&mut audit, "is altered");
+
     let promoted = [(); 2].map(|()| succeeds(&mut command(&fleet, "promote", &["--json"])).contains("unchanged"));
     assert!(promoted == [false, true] && is_plain(&fleet, "two"));
 }

@@ -52,6 +52,7 @@ fn it_settles_no_conflict() {
     second.issuer.without_store().publish(&class("list"), other, false, first.tick()).unwrap();
     let scheduled = stage(&first, &staged, "100%", Some(DATE)).unwrap().release;
     assert_eq!(signed_at(&second, DATE), (0, 1, None));
+    assert_eq!(refusal(promote(&first, "100%")), RolloutRefusal::Conflict);
     first.issuer.settle(&class("list"), scheduled.version).unwrap();
     assert_eq!(signed_at(&second, DATE), (1, 0, None));
 }

@@ -197,7 +197,9 @@ fn fast(command: &mut Command) -> String {
 fn a_machine_whose_clock_is_fast_gives_nobody_a_scheduled_bundle_early() {
     let (fleet, server) = (Fleet::new(), Server::start());
     let (first, date) = (Machine::first(&fleet, &server), SystemTime::now() + Duration::from_secs(270));
-    succeeds(first.publishing("list", b"deny 17").arg(format!("--not-before={}", humantime::format_rfc3339(date))));
+    let (file, date) = (fleet.path("file"), humantime::format_rfc3339(date).to_string());
+    fs::write(&file, "deny 17").unwrap();
+    succeeds(first.command("publish").arg("list").arg(file).args(["--not-before", &date]));
     fast(first.command("export").arg(fleet.path("parcel")));
     assert!(fast(first.command("promote").arg("list")).contains("nothing to sign"));
     assert_eq!(first.log().len(), 1);

@@ -1,0 +1,132 @@
+//! From a decision and its basis to a signed release, with its files saved.
+
+use driftcast_format::statement::{PublicKey, Release, ReleaseBody, Rollout};
+use driftcast_format::{Bytes, ClassName, sha256};
+
+use super::rollout::RolloutRefusal;
+use super::{Basis, Content, Publication, check_size, earlier_bundle, refused};
+use crate::build::stage::Stage;
+use crate::build::{self, Built, Site};
+use crate::keys::Key;
+use crate::replica::line::Record;
+use crate::replica::machine::Machine;
+use crate::replica::shelf::Shelf;
+use crate::replica::signing;
+use crate::replica::state::Files;
+use crate::{IssuerError, Result};
+
+/// A release that waits for its commit, with its files saved.
+pub(super) struct Draft {
+    pub basis: Basis,
+    pub publication: Publication,
+    pub files: Files,
+}
+
+pub(super) fn sign_draft(
+    machine: &Machine,
+    class: &ClassName,
+    basis: Basis,
+    content: &Content,
+    key: &Key,
+    progress: &dyn Fn(Stage),
+) -> Result<Draft> {
+    let shelf = Shelf::open(&machine.stores, &basis.trust, class, basis.entry.as_ref())?;
+    let (body, bundles, built) = build(machine, &basis, &shelf, content, progress)?;
+    progress(Stage::Signing);
+    let release = signing::sign(machine, &body, &basis.trust, key)?;
+    let shelf = shelf.with_all_of(&basis.trust, &basis.rivals)?;
+    let (files, record) = (shelf.add(&body, &bundles, &built.added)?, record(machine, &body, &built, key.public()));
+    let publication = Publication {
+        release,
+        record,
+        follows: basis.follows.clone(),
+        is_new: true,
+        ends: basis.ends.clone(),
+        trouble: None,
+    };
+    Ok(Draft { publication, basis, files })
+}
+
+pub(super) fn record(machine: &Machine, body: &ReleaseBody, built: &Built, key: PublicKey) -> Record {
+    Record { memory: Some(built.memory), ..Record::new(body, built.patch_bytes, key, machine.name.as_deref()) }
+}
+
+/// The release, and its bundles. With a rollout, the costs are the staged bundle's, and the added payloads are of both.
+pub(super) fn build(
+    machine: &Machine,
+    basis: &Basis,
+    shelf: &Shelf<'_>,
+    content: &Content,
+    progress: &dyn Fn(Stage),
+) -> Result<(ReleaseBody, Vec<Bytes>, Built)> {
+    let class = shelf.class;
+    let has_class = match content {
+        Content::Bundle(_) | Content::Staged(..) => true,
+        Content::Earlier(_) | Content::Named(_) | Content::Promotion(_) | Content::General => basis.entry.is_some(),
+        Content::Nothing | Content::EmptyForOpa(_) => basis.may_exist,
+    };
+    if !has_class {
+        return Err(IssuerError::NoClass(class.clone()));
+    }
+    let (bundle, retires) = resolve(machine, shelf, content)?;
+    let local = machine.stores.without_shared();
+    let local = Shelf::open(&local, &basis.trust, class, basis.entry.as_ref());
+    let content = if retires && matches!(content, Content::General) { &Content::Nothing } else { content };
+    let mut opa = basis.opa.check([shelf, local.as_ref().unwrap_or(shelf)], content, &bundle)?;
+    // The shelf also keeps an older revocation, whose checkpoint devices may have dropped.
+    let recent = &shelf.releases[..shelf.releases.len().min(crate::KEPT_VERSIONS)];
+    let recent = if basis.continues_log && !retires { recent } else { &[] };
+    let Basis { restart_position, leaves_gap, .. } = *basis;
+    let site = Site { recent, restart_position, leaves_gap, shelf, mtu: machine.mtu, now: basis.issued };
+    let does_not_rebuild = || IssuerError::DoesNotRebuild(class.clone());
+    let Some(terms) = basis.terms.clone() else {
+        let built = build::build(&site, &bundle, progress);
+        let built = shelf.check().and(built.ok_or_else(does_not_rebuild))?;
+        return Ok((ReleaseBody { opa, ..body(basis, class, &bundle, retires, &built) }, vec![bundle], built));
+    };
+    let (general, retires) = resolve(machine, shelf, &Content::General)?;
+    let both = build::build_rollout(&site, &general, &bundle, progress);
+    let [own, mut built] = shelf.check().and(both.ok_or_else(does_not_rebuild))?;
+    if let Some((opa, present)) = opa.as_mut().zip(shelf.releases.first().and_then(|it| it.opa.as_ref())) {
+        opa.empty_bundle.clone_from(&present.empty_bundle);
+    }
+    let rollout =
+        Rollout { terms, len: bundle.len() as u64, sha256: sha256(&bundle), delivery: built.delivery.clone() };
+    let body = ReleaseBody { opa, rollout: Some(rollout.into()), ..body(basis, class, &general, retires, &own) };
+    built.added.extend(own.added);
+    Ok((body, vec![general, bundle], built))
+}
+
+fn body(basis: &Basis, class: &ClassName, bundle: &Bytes, retires: bool, built: &Built) -> ReleaseBody {
+    ReleaseBody {
+        class: class.clone(),
+        version: basis.version,
+        urgent: basis.urgent,
+        issued: basis.issued,
+        len: bundle.len() as u64,
+        sha256: sha256(bundle),
+        repeats: None,
+        retires,
+        lineage: basis.lineage.clone(),
+        opa: None,
+        rollout: None,
+        delivery: built.delivery.clone(),
+    }
+}
+
+/// The bundle that a release of `content` has, and whether it retires the class.
+pub(super) fn resolve(machine: &Machine, shelf: &Shelf<'_>, content: &Content) -> Result<(Bytes, bool)> {
+    let present = shelf.releases.first();
+    let kept = |release: Option<&Release>, which| {
+        let bundle = release.and_then(|release| build::bundle_of(release, shelf));
+        shelf.check().and(bundle.ok_or(RolloutRefusal::Lost(which)).map_err(refused(shelf.class)))
+    };
+    Ok(match content {
+        Content::Promotion(_) => (kept(present.and_then(Release::staged), "staged")?, false),
+        Content::General if present.is_some_and(|present| !present.retires) => (kept(present, "general")?, false),
+        Content::Bundle(bundle) | Content::Staged(bundle, _) => (check_size(bundle).map(|()| bundle.clone())?, false),
+        Content::Earlier(version) => (earlier_bundle(machine, shelf, &(*version).into())?, false),
+        Content::Named(name) => (earlier_bundle(machine, shelf, name)?, false),
+        Content::Nothing | Content::EmptyForOpa(_) | Content::General => (Bytes::new(), true),
+    })
+}
