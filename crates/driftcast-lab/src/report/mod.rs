@@ -175,7 +175,11 @@ fn releases(scores: &Scores) -> Markup {
             @for release in &scores.releases {
                 @let all = release.scores["all"];
                 tr {
-                    td.text { (release.class) @if release.urgent { span.muted { " urgent" } } }
+                    td.text {
+                        (release.class)
+                        @if release.urgent { span.muted { " urgent" } }
+                        @if let Some(stage) = &release.stage { span.muted { " " (stage) } }
+                    }
                     td { (size(release.bytes as f64)) }
                     td { (duration(release.published_s)) }
                     td { (all.coverage_text()) }

@@ -85,6 +85,10 @@ impl Bundle {
     pub fn stages(&self) -> &[Stage] {
         self.rollout.as_ref().map_or(&[], |rollout| &rollout.stages)
     }
+
+    pub fn not_before_us(&self) -> Option<u64> {
+        self.rollout.as_ref()?.not_before_us
+    }
 }
 
 /// One fault on one device.

@@ -6,20 +6,29 @@ use rayon::prelude::*;
 
 use super::hearing::Sources;
 use super::ledger::{Class, Ledger, Reported};
-use super::world::World;
+use super::rollouts::Watch;
+use super::world::{Place, World};
 use super::{EARLY_SLACK, Findings, LATE_SLACK, NEVER, Promise, SECOND, Time, seconds};
 use crate::record::Digest;
 use crate::scenario::{Action, DeviceId, Fault};
 
 const AGE_SLACK: Time = 2 * SECOND;
 /// An activation that had begun may finish this long after a later release is learned.
-const UNDER_WAY: Time = 10 * SECOND;
+pub(super) const UNDER_WAY: Time = 10 * SECOND;
 
 /// A genuine bundle, and a time at which something happened to it on a device.
 #[derive(Clone, Copy)]
 pub(super) struct Sighting {
     pub time: Time,
     pub bundle: usize,
+    /// Of the statement. A general release's is that of a later bundle.
+    pub place: Place,
+}
+
+impl Sighting {
+    pub fn new(time: Time, bundle: usize) -> Self {
+        Self { time, bundle, place: Place::of(bundle) }
+    }
 }
 
 /// What one device did with genuine bundles.
@@ -52,6 +61,7 @@ struct Audit<'a> {
     stops: Vec<Fault>,
     /// Each release that it has learned of: its class, from when that knowledge binds it, and its version.
     learned: Vec<(Class, Time, u64)>,
+    watch: Watch<'a>,
     conduct: Conduct,
     findings: Findings,
 }
@@ -67,7 +77,8 @@ impl<'a> Audit<'a> {
         let active: BTreeMap<_, _> = preinstalled.collect();
         let stops = scenario.faults(device).iter().filter(|fault| fault.action.stops()).copied().collect();
         let (learned, conduct, findings) = Default::default();
-        Self { world, ledger, device, floor: active.clone(), active, stops, learned, conduct, findings }
+        let watch = Watch::new(world, &ledger.rollouts, device);
+        Self { world, ledger, device, floor: active.clone(), active, stops, learned, watch, conduct, findings }
     }
 
     fn run(mut self, findings: &mut Findings) -> Conduct {
@@ -139,14 +150,16 @@ impl<'a> Audit<'a> {
 
     fn refuse(&mut self, time: Time, class: Class) {
         let refused = self.superseded(class);
-        self.conduct.refusals.extend(refused.into_iter().map(|bundle| Sighting { time, bundle }));
+        self.conduct.refusals.extend(refused.into_iter().map(|bundle| Sighting::new(time, bundle)));
     }
 
     fn learn(&mut self, time: Time, class: Class, version: u64) {
-        let bundle = self.ledger.releases.get(&(class, version));
-        if let Some(&bundle) = bundle.filter(|&&bundle| time + EARLY_SLACK >= self.world.bundles[bundle].due) {
+        let (bundle, part) =
+            (self.ledger.releases.get(&(class, version)), self.ledger.rollouts.parts.get(&(class, version)));
+        let due = |bundle: usize| part.map_or(self.world.bundles[bundle].due, |part| part.due);
+        if let Some(&bundle) = bundle.filter(|&&bundle| time + EARLY_SLACK >= due(bundle)) {
             self.learned.push((class, time, version));
-            self.conduct.learnings.push(Sighting { time, bundle });
+            self.conduct.learnings.push(Sighting { time, bundle, place: self.ledger.place((class, version), bundle) });
             self.refuse(time, class);
         } else if !self.ledger.stolen.contains_key(&(class, version)) {
             let text = format!("learned of {} {version}, which had not been published", self.name(class));
@@ -178,12 +191,19 @@ impl<'a> Audit<'a> {
     fn activation(&mut self, time: Time, class: Class, version: u64, sha256: Digest) -> Option<Sighting> {
         let overtakes =
             |&(of, from, later): &(Class, Time, u64)| of == class && later > version && from + UNDER_WAY < time;
+        let (release, is_new) = ((class, version), Some(&version) > self.floor.get(&class));
+        let part = self.ledger.rollouts.parts.get(&release);
+        let rollout =
+            part.filter(|_| self.ledger.urgent.get(&release) <= self.active.get(&class)).map(|it| it.place.bundle);
         if self.learned.iter().any(overtakes)
-            && Some(&version) > self.floor.get(&class)
-            && self.ordinary_steps(class).any(|(step, _)| step == version)
+            && is_new
+            && self.ordinary_steps(class).any(|(step, bundle)| step == version || Some(bundle) == rollout)
         {
             let text = format!("activated {} {version} though it knew a later release", self.name(class));
             self.fail(Promise::Superseded, time, text);
+        }
+        for offence in self.watch.offences(time, release, is_new, &self.learned) {
+            self.fail(Promise::Rollout, time, format!("activated {} {version}, {offence}", self.name(class)));
         }
         self.active.insert(class, version);
         let floor = *self.floor.entry(class).and_modify(|floor| *floor = version.max(*floor)).or_insert(version);
@@ -195,7 +215,7 @@ impl<'a> Audit<'a> {
         if bundle.is_none() && self.ledger.stolen.get(&(class, version)) != Some(&sha256) {
             self.fail(Promise::Integrity, time, format!("{} {version} is not what was published", self.name(class)));
         }
-        bundle.map(|&bundle| Sighting { time, bundle })
+        bundle.map(|&bundle| Sighting { time, bundle, place: self.ledger.place(release, bundle) })
     }
 
     fn status(&mut self, time: Time, class: Class, version: Option<u64>, age: Option<Time>) {
@@ -208,7 +228,10 @@ impl<'a> Audit<'a> {
             );
         }
         let Some(&bundle) = version.and_then(|version| self.ledger.releases.get(&(class, version))) else { return };
-        let (recorded, due) = (self.ledger.published[&bundle].0, self.world.bundles[bundle].due);
+        let (recorded, due) = match version.and_then(|version| self.ledger.rollouts.parts.get(&(class, version))) {
+            Some(part) => (part.signed, part.due),
+            None => (self.ledger.published[&bundle].0, self.world.bundles[bundle].due),
+        };
         let stepped = self.first_clock_step(self.device);
         let forgot = self
             .world

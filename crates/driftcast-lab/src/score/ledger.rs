@@ -5,7 +5,8 @@ use std::io;
 
 use anyhow::{Context, Result, ensure};
 
-use super::world::World;
+use super::rollouts::{Part, Role, Rollouts};
+use super::world::{Place, World};
 use super::{EARLY_SLACK, Findings, LATE_SLACK, Promise, Time, seconds};
 use crate::record::{Digest, Event, EventKind, Totals};
 use crate::scenario::{DeviceId, micros};
@@ -57,12 +58,14 @@ pub(super) struct Ledger {
     pub published: BTreeMap<usize, (Time, u64)>,
     /// The bundle that each version stands for.
     pub releases: HashMap<(Class, u64), usize>,
-    /// By class: the version and bundle of each publication, in the scenario's order.
+    /// By class: the version and bundle of each publication, in the scenario's order. A promotion does not supersede its
+    /// own bundle, which therefore counts under its last version.
     pub history: BTreeMap<Class, Vec<(u64, usize)>>,
     /// What rotations signed again.
     resigned: BTreeMap<(Class, u64), Digest>,
     /// What thieves signed. A device cannot tell it from the issuer's own.
     pub stolen: HashMap<(Class, u64), Digest>,
+    pub rollouts: Rollouts,
 }
 
 impl Ledger {
@@ -91,18 +94,33 @@ impl Ledger {
         }
         for (bundle, (_, version)) in ledger.published.clone() {
             let class = ledger.class(&world.scenario.bundles[bundle].class);
+            let promoted = ledger.rollouts.parts.iter().filter(|(_, part)| part.place.bundle == bundle);
+            let version = promoted.map(|(release, _)| release.1).fold(version, u64::max);
             ledger.history.entry(class).or_default().push((version, bundle));
         }
         ledger.match_resigned(world, findings);
+        if world.scenario.has_rollouts() {
+            ledger.check_rollouts(world, findings);
+        }
         Ok(ledger)
+    }
+
+    /// The place of the statement that has a release of this bundle.
+    pub fn place(&self, release: (Class, u64), bundle: usize) -> Place {
+        self.rollouts.parts.get(&release).map_or(Place::of(bundle), |part| part.place)
     }
 
     /// A rotation may sign again only the last bundle before it. Any other would take the policy back.
     fn match_resigned(&mut self, world: &World, findings: &mut Findings) {
-        for (&(class, version), sha256) in &self.resigned {
+        for ((class, version), sha256) in std::mem::take(&mut self.resigned) {
             let last = self.releases.iter().filter(|(release, _)| release.0 == class && release.1 < version).max();
-            match last.map(|(_, &bundle)| bundle).filter(|&bundle| world.bundles[bundle].sha256 == *sha256) {
-                Some(bundle) => drop(self.releases.insert((class, version), bundle)),
+            let part = last.and_then(|(release, _)| self.rollouts.parts.get(release)).copied();
+            match last.map(|(_, &bundle)| bundle).filter(|&bundle| world.bundles[bundle].sha256 == sha256) {
+                Some(bundle) => {
+                    self.releases.insert((class, version), bundle);
+                    self.rollouts.parts.extend(part.map(|part| ((class, version), part)));
+                }
+                None if part.is_some_and(|part| self.match_halt(world, (class, version), sha256, part)) => {}
                 None => findings.fail(
                     Promise::Monotonic,
                     format!("{} {version} is not its newest bundle signed again", self.classes[class]),
@@ -116,7 +134,7 @@ impl Ledger {
         for (index, bundle) in world.scenario.bundles.iter().enumerate() {
             if let Some(&(_, version)) = self.published.get(&index) {
                 versions.entry(&bundle.class).or_default().push(version);
-            } else if world.bundles[index].due < world.duration {
+            } else if world.bundles[index].due < world.duration && !self.rollouts.given_up.contains(&Place::of(index)) {
                 findings.fail(Promise::Record, format!("bundle {index} has no published event"));
             }
         }
@@ -149,6 +167,18 @@ impl Ledger {
                 }
                 let class = self.class(&listed.class);
                 self.releases.entry((class, version)).or_insert(bundle);
+                if listed.rollout.is_some() {
+                    let part = Part { place: Place::of(bundle), signed: time, due: facts.due, role: Role::Plain };
+                    self.rollouts.parts.entry((class, version)).or_insert(part);
+                }
+            }
+            EventKind::Promoted { .. }
+            | EventKind::General { .. }
+            | EventKind::Refused { .. }
+            | EventKind::Drew { .. }
+                if scenario.has_rollouts() =>
+            {
+                self.add_to_rollouts(world, (time, device), event.kind, findings)?;
             }
             EventKind::Resigned { class, version, sha256 } if device == DeviceId::ISSUER => {
                 let class = self.class(&class);
@@ -160,8 +190,8 @@ impl Ledger {
             }
             EventKind::Learned { class, version, urgent: Some(urgent) } if device == DeviceId::ISSUER => {
                 // Only a loss or a theft gives the issuer cause to mark a release that the scenario does not.
-                let has_cause = scenario.faults(device).iter().any(|fault| fault.action.loses_data())
-                    || scenario.spec.rotations.iter().any(|rotation| rotation.stolen_s.is_some());
+                let has_cause =
+                    scenario.faults(device).iter().any(|fault| fault.action.loses_data()) || world.has_theft();
                 let class = self.class(&class);
                 self.urgent.extend(has_cause.then_some(((class, version), urgent)));
             }
@@ -201,7 +231,7 @@ impl Ledger {
         Ok(())
     }
 
-    fn class(&mut self, name: &str) -> Class {
+    pub fn class(&mut self, name: &str) -> Class {
         self.classes.iter().position(|class| class == name).unwrap_or_else(|| {
             self.classes.push(name.to_owned());
             self.classes.len() - 1

@@ -10,6 +10,7 @@ mod hearing;
 mod ideal;
 mod ledger;
 mod outcome;
+mod rollouts;
 mod stays;
 mod summary;
 #[cfg(test)]
@@ -29,9 +30,9 @@ use self::audit::Conduct;
 use self::ledger::Ledger;
 pub use self::outcome::Outcome;
 use self::summary::Findings;
-pub use self::summary::{Groups, Percentile, Promise, ReleaseScores, Scores, Summary, Verdict};
+pub use self::summary::{Groups, Percentile, Promise, ReleaseScores, Scores, StageTerms, Summary, Verdict};
 pub use self::traffic::DailyBytes;
-use self::world::World;
+use self::world::{Place, World};
 use crate::record::{self, Event, RECORD_FILE, Totals};
 use crate::scenario::{DeviceId, Scenario};
 
@@ -119,22 +120,22 @@ fn judge_beside(
     let conducts = audit::check_devices(world, &ledger, &mut findings);
     audit::check_totals(world, &ledger, &mut findings);
 
-    let judged: Vec<_> = (0..world.bundles.len())
+    let judged: Vec<_> = Vec::from_iter(world.places())
         .into_par_iter()
-        .filter(|&bundle| scenario.bundles[bundle].at_us.is_some())
-        .map(|bundle| {
-            let (mut outcomes, found) = outcome::judge_release(world, bundle, &conducts)?;
-            if let Some(ideal) = ideal {
-                let limits = outcome::judge_release(world, bundle, ideal)?.0.unwrap_or_default();
+        .filter(|place| scenario.bundles[place.bundle].at_us.is_some())
+        .map(|place| {
+            let (mut outcomes, found) = outcome::judge_release(world, &ledger.rollouts, place, &conducts)?;
+            if let Some(ideal) = ideal.filter(|_| world.stage(place).is_none()) {
+                let limits = outcome::judge_release(world, &ledger.rollouts, place, ideal)?.0.unwrap_or_default();
                 for (outcome, limit) in outcomes.iter_mut().flatten().zip(limits) {
                     outcome.contact_limit = limit.eligible.then_some(limit.contact);
                 }
             }
-            Ok((bundle, (outcomes, found)))
+            Ok((place, (outcomes, found)))
         })
         .collect::<Result<_>>()?;
     let (mut releases, mut outcomes) = (Vec::new(), Vec::new());
-    for (bundle, (outcome, found)) in judged {
+    for (place @ Place { bundle, promotion }, (outcome, found)) in judged {
         findings.absorb(found);
         let Some(outcome) = outcome else { continue };
         let scores = summarise(scenario, outcome.iter());
@@ -153,7 +154,12 @@ fn judge_beside(
             class,
             bytes: facts.len,
             urgent,
-            published_s: seconds(facts.due),
+            published_s: seconds(world.due(place)),
+            stage: world.stage(place).map(|stage| StageTerms {
+                promotion,
+                audience: stage.audience.to_string(),
+                not_before_s: listed.not_before_us().map(|date_us| seconds(date_us as Time)),
+            }),
             scores,
         });
         outcomes.push(outcome);

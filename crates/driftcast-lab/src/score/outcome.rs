@@ -8,9 +8,10 @@ use anyhow::Result;
 use driftcast_core::patch;
 use rayon::prelude::*;
 
-use super::audit::Conduct;
+use super::audit::{Conduct, Sighting};
 use super::hearing::{Sources, length};
-use super::world::World;
+use super::rollouts::Rollouts;
+use super::world::{Place, World};
 use super::{ALLOWANCE, EARLY_SLACK, Findings, NEVER, Promise, Time, flood, seconds};
 use crate::scenario::{Behaviour, DeviceId, Kind};
 
@@ -37,41 +38,47 @@ pub struct Outcome {
     pub limit: Time,
 }
 
-/// Gives no outcomes for a bundle that does not fall due within the run.
+/// Gives no outcomes for a bundle that does not fall due within the run, or for a stage that is not scored.
 pub(super) fn judge_release<'a>(
     world: &'a World,
-    bundle: usize,
+    rollouts: &Rollouts,
+    place: Place,
     conducts: &[Conduct],
 ) -> Result<(Option<Vec<Outcome>>, Findings)> {
-    let (scenario, due) = (world.scenario, world.bundles[bundle].due);
+    let (scenario, bundle, due, opens) = (world.scenario, place.bundle, world.due(place), world.opens(place));
     let arrivals = flood::arrivals(world, &[DeviceId::ISSUER], due);
-    let mut findings = check_timing(world, bundle, conducts, &arrivals);
+    let mut findings = check_timing(world, place, conducts, &arrivals);
     if due >= world.duration {
         return Ok((None, findings));
     }
 
-    check_learning(world, bundle, conducts, &arrivals, &mut findings);
+    check_learning(world, place, conducts, &arrivals, &mut findings);
+    if !rollouts.is_scored(world, place) {
+        return Ok((None, findings));
+    }
 
     let class = &scenario.bundles[bundle].class;
-    let (activated, holders) = holders_of(world, bundle, conducts);
-    let is_later =
-        |other: &usize| scenario.bundles[*other].class == *class && world.bundles[*other].due < world.duration;
-    let later: Vec<_> = (bundle..world.bundles.len()).filter(is_later).map(|it| (it, OnceLock::new())).collect();
+    let (activated, holders) = holders_of(world, place, opens, conducts);
+    let later: Vec<_> =
+        world.places_from(place).filter(|it| world.due(*it) < world.duration).map(|it| (it, OnceLock::new())).collect();
     // From this release on, the contact before `until` with holders of whichever release was then the latest.
     let contact_with_latest = |device: DeviceId, until: Time| -> Time {
-        let ends = later.iter().skip(1).map(|(next, _)| world.bundles[*next].due).chain([world.duration]);
-        let contact = |((latest, holders), end): (&(usize, OnceLock<Sources<'a>>), Time)| {
-            let holders = holders.get_or_init(|| holders_of(world, *latest, conducts).1);
+        let ends = later.iter().skip(1).map(|(next, _)| world.due(*next)).chain([world.duration]);
+        let contact = |((latest, holders), end): (&(Place, OnceLock<Sources<'a>>), Time)| {
+            let holders = holders.get_or_init(|| holders_of(world, *latest, world.due(*latest).max(opens), conducts).1);
             length(&holders.contact(device, |_| true), until.min(end))
         };
         later.iter().zip(ends).map(contact).sum()
     };
     let excused = AtomicUsize::new(0);
 
-    let after_due = |time: Time| if time == NEVER { NEVER } else { time - due };
+    let since_opening = |time: Time| if time == NEVER { NEVER } else { time - opens };
     let judge_device = |device: DeviceId| {
-        let kind = scenario.group(device).filter(|_| scenario.takes(device, class))?.kind;
-        let (activated, arrival) = (activated[device.index()], arrivals[device.index()]);
+        let kind = scenario
+            .group(device)
+            .filter(|_| scenario.takes(device, class) && rollouts.adds(world, place, device))?
+            .kind;
+        let (activated, arrival) = (activated[device.index()], arrivals[device.index()].max(opens));
         let contact = holders.contact(device, |_| true);
         let (deadline, conduct) = (deadline(&contact), &conducts[device.index()]);
         let is_excused = activated > deadline
@@ -89,11 +96,11 @@ pub(super) fn judge_release<'a>(
             eligible: deadline < NEVER,
             missed,
             link_limited: false,
-            timed: arrival <= due.midpoint(world.duration),
+            timed: arrival <= opens.midpoint(world.duration),
             contact: if activated < NEVER { length(&contact, activated) } else { NEVER },
             contact_limit: None,
-            delay: after_due(activated),
-            limit: after_due(arrival),
+            delay: since_opening(activated),
+            limit: since_opening(arrival),
         };
         Some((outcome, if missed { capacity_bytes(world, &holders, device, deadline) } else { f64::INFINITY }))
     };
@@ -109,16 +116,22 @@ pub(super) fn judge_release<'a>(
     Ok((Some(outcomes), findings))
 }
 
-/// By device, when it first had this release or a later one of its class; and those devices as sources.
-fn holders_of<'a>(world: &'a World, bundle: usize, conducts: &[Conduct]) -> (Vec<Time>, Sources<'a>) {
-    let (scenario, due) = (world.scenario, world.bundles[bundle].due);
-    let suffices = |other: usize| other >= bundle && scenario.bundles[other].class == scenario.bundles[bundle].class;
+/// By device, when it first had this release or a later one of its class; and those devices as sources. No time is
+/// before `from`.
+fn holders_of<'a>(world: &'a World, place: Place, from: Time, conducts: &[Conduct]) -> (Vec<Time>, Sources<'a>) {
+    let (scenario, is_stage) = (world.scenario, world.stage(place).is_some());
+    // A later rollout ends this one, even for those whom it leaves on an earlier bundle.
+    let suffices = |seen: &Sighting| seen.bundle >= place.bundle || (is_stage && seen.place >= place.end());
+    // Every device carries a staged bundle, so either release of the statement makes a holder.
+    let holds = |seen: &Sighting| if is_stage { seen.place >= place } else { suffices(seen) };
     let mut activated = vec![NEVER; scenario.roster.count()];
     let mut since = vec![NEVER; world.lives.spans.len()];
-    since[world.lives.of(DeviceId::ISSUER)].fill(due);
+    since[world.lives.of(DeviceId::ISSUER)].fill(from);
     for (device, conduct) in scenario.roster.ids().zip(conducts) {
-        for time in conduct.activations.iter().filter(|seen| suffices(seen.bundle)).map(|seen| seen.time.max(due)) {
-            for earliest in [&mut activated[device.index()], &mut since[world.lives.at(device, time)]] {
+        for seen in conduct.activations.iter().filter(|seen| world.share_a_class(seen.bundle, place.bundle)) {
+            let time = seen.time.max(from);
+            let (first, held) = (&mut activated[device.index()], &mut since[world.lives.at(device, time)]);
+            for earliest in suffices(seen).then_some(first).into_iter().chain(holds(seen).then_some(held)) {
                 *earliest = time.min(*earliest);
             }
         }
@@ -127,14 +140,14 @@ fn holders_of<'a>(world: &'a World, bundle: usize, conducts: &[Conduct]) -> (Vec
 }
 
 /// No device may know of a release before the news could have come. Any hostile device may announce it.
-fn check_learning(world: &World, bundle: usize, conducts: &[Conduct], arrivals: &[Time], findings: &mut Findings) {
-    let mut with_liars = None;
+fn check_learning(world: &World, place: Place, conducts: &[Conduct], arrivals: &[Time], findings: &mut Findings) {
+    let (bundle, mut with_liars) = (place.bundle, None);
     for (device, conduct) in world.scenario.roster.ids().zip(conducts) {
-        for seen in conduct.learnings.iter().filter(|seen| seen.bundle == bundle) {
+        for seen in conduct.learnings.iter().filter(|seen| seen.place == place) {
             let is_early = |arrivals: &[Time]| seen.time + EARLY_SLACK < arrivals[device.index()];
             let flood = || {
                 let sources = [world.hostile(|_| true), vec![DeviceId::ISSUER]].concat();
-                flood::arrivals(world, &sources, world.bundles[bundle].due)
+                flood::arrivals(world, &sources, world.due(place))
             };
             if is_early(arrivals) && is_early(with_liars.get_or_insert_with(flood)) {
                 let name = world.scenario.roster.name(device);
@@ -171,14 +184,14 @@ fn capacity_bytes(world: &World, holders: &Sources, device: DeviceId, until: Tim
 }
 
 /// No device may have a release before any frame of it could have come.
-fn check_timing(world: &World, bundle: usize, conducts: &[Conduct], arrivals: &[Time]) -> Findings {
+fn check_timing(world: &World, place: Place, conducts: &[Conduct], arrivals: &[Time]) -> Findings {
     let mut findings = Findings::default();
-    let mut with_leaks = None;
+    let (bundle, mut with_leaks) = (place.bundle, None);
     for (device, conduct) in world.scenario.roster.ids().zip(conducts) {
         for seen in conduct
             .activations
             .iter()
-            .filter(|seen| seen.bundle == bundle && seen.time + EARLY_SLACK < arrivals[device.index()])
+            .filter(|seen| seen.place == place && seen.time + EARLY_SLACK < arrivals[device.index()])
         {
             // These pass on genuine frames that they heard anywhere.
             let arrival = with_leaks.get_or_insert_with(|| {
@@ -186,7 +199,7 @@ fn check_timing(world: &World, bundle: usize, conducts: &[Conduct], arrivals: &[
                     matches!(table.behaviour, Behaviour::Replay | Behaviour::Repeat | Behaviour::Dependent)
                 });
                 sources.push(DeviceId::ISSUER);
-                flood::arrivals(world, &sources, world.bundles[bundle].due)
+                flood::arrivals(world, &sources, world.due(place))
             })[device.index()];
             if seen.time + EARLY_SLACK >= arrival {
                 findings.note("activations that only frames from hostile devices explain", 1);

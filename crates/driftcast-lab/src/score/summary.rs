@@ -24,9 +24,11 @@ pub enum Promise {
     Storage,
     Reach,
     Plausible,
+    Rollout,
 }
 
 impl Promise {
+    /// Those of every scenario. One that stages or schedules a bundle also has [`Self::Rollout`].
     pub const ALL: [Self; 9] = [
         Self::Record,
         Self::Integrity,
@@ -54,6 +56,9 @@ impl Promise {
             Self::Storage => "No device stored more than its cap",
             Self::Reach => "99% of devices had each release after 600 s of holder contact",
             Self::Plausible => "Nothing arrived sooner or faster than the links allow",
+            Self::Rollout => {
+                "Staged releases ran only on their audiences, from their dates and until they were cancelled"
+            }
         }
     }
 }
@@ -240,7 +245,25 @@ pub struct ReleaseScores {
     pub bytes: usize,
     pub urgent: bool,
     pub published_s: f64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub stage: Option<StageTerms>,
     pub scores: Groups,
+}
+
+/// One stage of a rollout. Its scores cover the devices that it adds to the audience.
+#[derive(Clone, Debug, Serialize)]
+pub struct StageTerms {
+    /// 0 is the publication.
+    pub promotion: usize,
+    pub audience: String,
+    pub not_before_s: Option<f64>,
+}
+
+impl fmt::Display for StageTerms {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} {}", if self.promotion == 0 { "for" } else { "promoted to" }, self.audience)?;
+        self.not_before_s.map_or(Ok(()), |date_s| write!(f, ", not before {date_s} s"))
+    }
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -287,7 +310,8 @@ impl Scores {
             all.reach_text(),
             issuer_sent_bytes.values().map(|&bytes| u128::from(bytes)).sum::<u128>(),
         );
-        let promises = Promise::ALL.map(|promise| (promise, broken.get(&promise).cloned().unwrap_or_default())).into();
+        let promises = Promise::ALL.into_iter().chain(scenario.has_rollouts().then_some(Promise::Rollout));
+        let promises = promises.map(|promise| (promise, broken.get(&promise).cloned().unwrap_or_default())).collect();
         let issuer_stored_bytes = issuer.map(|totals| totals.peak_stored_bytes);
         Self {
             scenario: name.to_owned(),
@@ -319,19 +343,22 @@ fn tests_reach(releases: &[ReleaseScores]) -> bool {
 
 impl fmt::Display for Scores {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for ReleaseScores { bundle, scores, .. } in &self.releases {
+        let terms = |stage: &Option<StageTerms>| stage.as_ref().map_or_else(String::new, |it| format!(" ({it})"));
+        for ReleaseScores { bundle, stage, scores, .. } in &self.releases {
             let all @ Summary { devices, never_reached, .. } = scores["all"];
             writeln!(
                 f,
-                "bundle {bundle} reached {} of {devices} devices, and never {never_reached}",
+                "bundle {bundle}{} reached {} of {devices} devices, and never {never_reached}",
+                terms(stage),
                 all.coverage_text()
             )?;
         }
         write_row(f, "", Summary::COLUMNS)?;
-        for ReleaseScores { bundle, class, bytes, urgent, published_s, scores } in &self.releases {
+        for ReleaseScores { bundle, class, bytes, urgent, published_s, stage, scores } in &self.releases {
             writeln!(
                 f,
-                "bundle {bundle}: {class}, {bytes} bytes at {published_s} s{}",
+                "bundle {bundle}: {class}, {bytes} bytes at {published_s} s{}{}",
+                terms(stage),
                 if *urgent { ", urgent" } else { "" }
             )?;
             write_groups(f, scores)?;

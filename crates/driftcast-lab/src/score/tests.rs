@@ -10,7 +10,7 @@ use sha2::{Digest as _, Sha256};
 use super::*;
 use crate::scenario::{Action, CONTACTS_HEADER, seconds as in_seconds};
 
-fn scenario(toml: &str, rows: &str, bundle_bytes: usize) -> Scenario {
+pub(super) fn scenario(toml: &str, rows: &str, bundle_bytes: usize) -> Scenario {
     let spec: crate::scenario::Spec = toml::from_str(toml).unwrap();
     let contacts = format!("{}\n{rows}", CONTACTS_HEADER.join(","));
     let mut files = BTreeMap::from([(spec.contacts.clone(), Bytes::from(contacts))]);
@@ -30,7 +30,7 @@ pub(crate) struct Writer<'a> {
 }
 
 impl<'a> Writer<'a> {
-    fn new(scenario: &'a Scenario) -> Self {
+    pub(super) fn new(scenario: &'a Scenario) -> Self {
         let hash = |bundle| hex::encode(Sha256::digest(scenario.read_bundle(bundle).unwrap()));
         let mut writer = Self { scenario, hashes: (0..scenario.bundles.len()).map(hash).collect(), lines: Vec::new() };
         for bundle in 0..scenario.bundles.len() {
@@ -45,12 +45,12 @@ impl<'a> Writer<'a> {
         self.scenario.spec.bundles[bundle].at_s.unwrap_or(0.0)
     }
 
-    fn about(&self, t: f64, device: &str, event: &str, bundle: usize) -> Value {
+    pub(super) fn about(&self, t: f64, device: &str, event: &str, bundle: usize) -> Value {
         let (class, sha256) = (&self.scenario.bundles[bundle].class, &self.hashes[bundle]);
         json!({"t": t, "device": device, "event": event, "class": class, "version": bundle, "sha256": sha256})
     }
 
-    fn started(&mut self, t: f64, device: &str, bundles: &[usize]) {
+    pub(super) fn started(&mut self, t: f64, device: &str, bundles: &[usize]) {
         let held = |&bundle: &usize| (self.scenario.bundles[bundle].class.clone(), self.about(t, device, "", bundle));
         let active: serde_json::Map<_, _> = bundles.iter().map(held).collect();
         self.lines.push(json!({"t": t, "device": device, "event": "started", "active": active}));
@@ -66,14 +66,14 @@ impl<'a> Writer<'a> {
         self.lines.push(line);
     }
 
-    fn totals(&mut self, device: &str, received: Value, stored: u64) {
+    pub(super) fn totals(&mut self, device: &str, received: Value, stored: u64) {
         self.lines.push(json!({
             "t": self.scenario.spec.duration_s, "device": device, "event": "totals", "sent_bytes": {"v2v": 7},
             "received_bytes": received, "hostile_frames": 900, "signature_checks": 1, "peak_stored_bytes": stored,
         }));
     }
 
-    fn judge(&self) -> Scores {
+    pub(super) fn judge(&self) -> Scores {
         self.judgement().scores
     }
 
@@ -134,7 +134,7 @@ pub(crate) fn relay_record(scenario: &Scenario, t1_activates_s: f64) -> Writer<'
     record
 }
 
-fn broken(scores: &Scores) -> Vec<Promise> {
+pub(super) fn broken(scores: &Scores) -> Vec<Promise> {
     scores.promises.iter().filter(|(_, verdict)| verdict.violations > 0).map(|(promise, _)| *promise).collect()
 }
 
@@ -271,18 +271,22 @@ fn random_record<'a>(scenario: &'a Scenario, rng: &mut Rng) -> Writer<'a> {
     record
 }
 
-/// Our scores, and then both reports in a form that can be compared.
-fn both_reports(seed: u64) -> (Scores, [Value; 2]) {
-    let (mut rng, folder) = (Rng::with_seed(seed), tempfile::tempdir().unwrap());
+fn random_reports(seed: u64) -> (Scores, [Value; 2]) {
+    let mut rng = Rng::with_seed(seed);
     let scenario = random_scenario(&mut rng);
+    both_reports(&scenario, &random_record(&scenario, &mut rng).lines)
+}
+
+/// Our scores, and then both reports in a form that can be compared.
+pub(super) fn both_reports(scenario: &Scenario, lines: &[Value]) -> (Scores, [Value; 2]) {
+    let folder = tempfile::tempdir().unwrap();
     let record = folder.path().join(RECORD_FILE);
-    let lines = random_record(&scenario, &mut rng).lines;
     std::fs::write(&record, lines.iter().map(|line| format!("{line}\n")).collect::<String>()).unwrap();
     let referee = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../bench/referee.py");
     let paths = [referee, scenario.save(folder.path()).unwrap(), record];
     let output = Command::new("python3").args(paths).arg("--json").output().unwrap();
     assert_eq!(String::from_utf8_lossy(&output.stderr), "");
-    let scores = judge_file(&scenario, folder.path()).unwrap().scores;
+    let scores = judge_file(scenario, folder.path()).unwrap().scores;
     // Both pass through one parser, which may be off in a float's last bit.
     let reports = [serde_json::to_vec(&scores).unwrap(), output.stdout].map(|text| {
         let mut report: Value = serde_json::from_slice(&text).unwrap();
@@ -295,7 +299,7 @@ fn both_reports(seed: u64) -> (Scores, [Value; 2]) {
     (scores, reports)
 }
 
-fn assert_agree(ours: &Value, theirs: &Value, place: String) {
+pub(super) fn assert_agree(ours: &Value, theirs: &Value, place: String) {
     // The referee has no ideal relay, and does not sum up traffic.
     let is_shared = |key: &&String| !["c50_limit", "c99_limit", "daily_bytes"].contains(&key.as_str());
     match (ours, theirs) {
@@ -314,7 +318,7 @@ fn assert_agree(ours: &Value, theirs: &Value, place: String) {
 #[test]
 #[ignore = "needs python3 with numpy"]
 fn scores_and_verdicts_agree_with_the_referee() {
-    let runs: Vec<_> = (0..100).into_par_iter().map(both_reports).collect();
+    let runs: Vec<_> = (0..100).into_par_iter().map(random_reports).collect();
     for (seed, (_, [ours, theirs])) in runs.iter().enumerate() {
         assert_agree(ours, theirs, format!("seed {seed}"));
     }

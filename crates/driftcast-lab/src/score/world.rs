@@ -9,7 +9,7 @@ use sha2::{Digest as _, Sha256};
 use super::stays::Stays;
 use super::{EARLY_SLACK, NEVER, Time};
 use crate::record::Digest;
-use crate::scenario::{DeviceId, HostileSpec, Scenario};
+use crate::scenario::{DeviceId, HostileSpec, Scenario, Stage};
 
 pub(super) struct World<'a> {
     pub scenario: &'a Scenario,
@@ -26,22 +26,84 @@ pub(super) struct BundleFacts {
     pub due: Time,
 }
 
+/// A publication, or one of its promotions. A class's statements are signed in this order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Place {
+    pub bundle: usize,
+    /// 0 is the publication.
+    pub promotion: usize,
+}
+
+impl Place {
+    pub fn of(bundle: usize) -> Self {
+        Self { bundle, promotion: 0 }
+    }
+
+    /// The place after all of the bundle's promotions, from which on its rollout is over.
+    pub fn end(self) -> Self {
+        Self { promotion: usize::MAX, ..self }
+    }
+}
+
 impl<'a> World<'a> {
     pub fn new(scenario: &'a Scenario) -> Result<Self> {
         let lives = Lives::new(scenario);
         let facts = |(index, at_us): (usize, Option<u64>)| {
             let bytes = scenario.read_bundle(index)?;
-            let due = at_us.map_or(0, |asked| {
-                let life =
-                    lives.of(DeviceId::ISSUER).map(|life| &lives.spans[life]).find(|life| life.end > asked as Time);
-                life.map_or(NEVER, |life| life.start.max(asked as Time))
-            });
+            let due = at_us.map_or(0, |asked| lives.due(asked));
             Ok(BundleFacts { len: bytes.len(), sha256: Digest(Sha256::digest(&bytes).into()), due })
         };
         let bundles =
             scenario.bundles.par_iter().map(|bundle| bundle.at_us).enumerate().map(facts).collect::<Result<_>>()?;
         let stays = Stays::read(scenario, &lives)?;
         Ok(Self { scenario, duration: scenario.duration_us as Time, lives, bundles, stays })
+    }
+
+    pub fn places(&self) -> impl DoubleEndedIterator<Item = Place> {
+        let bundles = self.scenario.bundles.iter().enumerate();
+        bundles.flat_map(|(bundle, it)| (0..it.stages().len().max(1)).map(move |promotion| Place { bundle, promotion }))
+    }
+
+    /// This place and the later ones of its class.
+    pub fn places_from(&self, first: Place) -> impl Iterator<Item = Place> {
+        self.places().filter(move |place| *place >= first && self.share_a_class(place.bundle, first.bundle))
+    }
+
+    /// The earlier bundles of a bundle's class, latest first.
+    pub fn earlier(&self, bundle: usize) -> impl Iterator<Item = usize> {
+        (0..bundle).rev().filter(move |other| self.share_a_class(*other, bundle))
+    }
+
+    pub fn share_a_class(&self, bundle: usize, other: usize) -> bool {
+        self.scenario.bundles[bundle].class == self.scenario.bundles[other].class
+    }
+
+    /// `None` unless the place is in a rollout.
+    pub fn stage(&self, place: Place) -> Option<&'a Stage> {
+        self.scenario.bundles.get(place.bundle)?.stages().get(place.promotion)
+    }
+
+    pub fn is_for_everyone(&self, place: Place) -> bool {
+        self.stage(place).is_none_or(|stage| stage.audience.is_everyone())
+    }
+
+    /// When the issuer can sign it.
+    pub fn due(&self, place: Place) -> Time {
+        self.stage(place).map_or(self.bundles[place.bundle].due, |stage| self.lives.due(stage.at_us))
+    }
+
+    /// 0 if it has no date.
+    pub fn not_before(&self, place: Place) -> Time {
+        self.scenario.bundles[place.bundle].not_before_us().unwrap_or(0) as Time
+    }
+
+    /// From when its audience may activate it.
+    pub fn opens(&self, place: Place) -> Time {
+        self.due(place).max(self.not_before(place))
+    }
+
+    pub fn has_theft(&self) -> bool {
+        self.scenario.spec.rotations.iter().any(|rotation| rotation.stolen_s.is_some())
     }
 
     pub fn is_scored(&self, device: DeviceId) -> bool {
@@ -81,6 +143,12 @@ impl Lives {
 
     pub fn of(&self, device: DeviceId) -> Range<usize> {
         self.first[device.index()]..self.first[device.index() + 1]
+    }
+
+    /// When the issuer can do what is asked for at this time.
+    fn due(&self, asked_us: u64) -> Time {
+        let life = self.spans[self.of(DeviceId::ISSUER)].iter().find(|life| life.end > asked_us as Time);
+        life.map_or(NEVER, |life| life.start.max(asked_us as Time))
     }
 
     /// The latest life that the device has begun by `time`, or else its first.

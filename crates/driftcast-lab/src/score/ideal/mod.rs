@@ -4,7 +4,8 @@
 //! hear it. It pays for what no relay can avoid: the patches and one statement, framing, runs of loss, latency,
 //! backoff, duty cycles, the airtime that liars take, and processor and sync times. Each radio takes in one class at a
 //! time: urgent first, and then the shortest remaining work first. Devices pass on only what they have active.
-//! A [beam] is the exception, since its sender cannot know who listens.
+//! A [beam] is the exception, since its sender cannot know who listens. A staged bundle travels as any other does, since
+//! every device carries it, so a stage has no limit of its own.
 
 mod beam;
 mod sizes;
@@ -242,7 +243,7 @@ impl<'a> Ideal<'a> {
         let holding = &mut device.holdings[self.class_of[bundle]];
         holding.active = holding.active.max(Some(bundle));
         holding.received = holding.received.max(Some(bundle));
-        self.conducts[id.index()].activations.push(Sighting { time: now, bundle });
+        self.conducts[id.index()].activations.push(Sighting::new(now, bundle));
         for stay in &device.stays {
             match stay.company {
                 Company::Peer { device, .. } => self.stirred.0.push(device),
@@ -265,7 +266,7 @@ impl<'a> Ideal<'a> {
                 let active = activations.iter().rfind(was_kept).map(|seen| seen.bundle);
                 device.holdings[class] = Holding { active, received: active, ..Holding::default() };
             }
-            activations.extend(device.holdings[class].active.map(|bundle| Sighting { time: now, bundle }));
+            activations.extend(device.holdings[class].active.map(|bundle| Sighting::new(now, bundle)));
         }
     }
 
