@@ -58,7 +58,7 @@ pub enum EventKind {
         promotion: usize,
         message: String,
     },
-    /// The device's draw. Only a scenario that has a rollout records it.
+    /// The device's draw, at each start. Only a scenario that has a rollout records it.
     Drew {
         draw: u64,
     },
@@ -161,6 +161,19 @@ fn add_counts(sum: &mut Value, more: &Value) {
         *sum = a.saturating_add(b).into();
     } else {
         *sum = more.clone();
+    }
+}
+
+impl EventKind {
+    /// The bundle and the promotion that the operator is done with, by this event. Promotion 0 is the publication.
+    pub fn deed(&self) -> Option<(usize, usize)> {
+        match *self {
+            Self::Published { bundle, .. } => Some((bundle, 0)),
+            Self::Promoted { bundle, promotion: Some(promotion), .. } | Self::Refused { bundle, promotion, .. } => {
+                Some((bundle, promotion))
+            }
+            _ => None,
+        }
     }
 }
 

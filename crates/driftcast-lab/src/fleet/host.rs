@@ -359,7 +359,8 @@ impl Host {
 
 /// A publication is on disk before any frame of it leaves, or a power cut could hide a release from the referee.
 pub fn write_events(log: &Log, events: Vec<Event>) {
-    let has_publication = events.iter().any(|event| matches!(event.kind, EventKind::Published { .. }));
+    let has_publication =
+        events.iter().any(|event| matches!(event.kind, EventKind::Published { .. } | EventKind::Promoted { .. }));
     events.into_iter().for_each(|event| log.add(Line::Device(event)));
     if has_publication {
         log.sync();

@@ -25,7 +25,6 @@ use super::workers::Workers;
 use super::{Args, fingerprint, keys};
 use crate::harness::{ORIGIN_UNIX_MS, Setup};
 use crate::memo::SharedMemo;
-use crate::record::{Event, EventKind};
 use crate::scenario::{DeviceId, Scenario, seconds};
 use crate::schedule::Schedule;
 
@@ -148,11 +147,11 @@ fn inspect(run: &Run, folder: &Path, lives: &[Life], marker: &Path) -> Result<Co
     Ok(Contents::Kept)
 }
 
-/// The bundles that the issuer published in the host's earlier lives.
-fn published(lives: &[Life]) -> BTreeSet<usize> {
+/// The publications and promotions of the host's earlier lives.
+fn published(lives: &[Life]) -> BTreeSet<(usize, usize)> {
     (lives.iter().flat_map(|life| &life.lines))
         .filter_map(|line| match line {
-            Line::Device(Event { kind: EventKind::Published { bundle, .. }, .. }) => Some(*bundle),
+            Line::Device(event) => event.kind.deed(),
             _ => None,
         })
         .collect()

@@ -43,8 +43,8 @@ impl Device {
     }
 
     /// Starts in mid-run, on the drive that an earlier process left. The faults that it missed do no harm, but
-    /// clocks stay stepped, and a stop that is still in force keeps it down. `published` are bundles' numbers.
-    pub fn rejoin(&mut self, now_us: u64, published: &BTreeSet<usize>) -> Result<()> {
+    /// clocks stay stepped, and a stop that is still in force keeps it down. `published` has what [`EventKind::deed`] gave.
+    pub fn rejoin(&mut self, now_us: u64, published: &BTreeSet<(usize, usize)>) -> Result<()> {
         self.publisher.iter_mut().for_each(|publisher| publisher.rejoin(now_us, published));
         self.holds += 1;
         while let Some((at_us, step)) = self.script.pop_front_if(|(at_us, _)| *at_us <= now_us) {
@@ -174,6 +174,9 @@ impl Device {
         if self.setup.scenario.group(self.id).is_some_and(|group| group.is_on_battery) {
             program.node.run_on_battery(now);
         }
+        if self.setup.scenario.has_rollouts() && self.publisher.is_none() {
+            self.record(now_us, EventKind::Drew { draw: self.setup.scenario.draw(self.id).into() });
+        }
         let add_link = |port: &_| program.node.add_link(now, self.setup.link_config(self.id, *port));
         program.links = self.ports.iter().map(add_link).collect();
         if let (Some(publisher), Some(paths)) = (&mut self.publisher, &self.home.issuer) {
@@ -184,9 +187,11 @@ impl Device {
 
     fn open(&mut self, now_us: u64) -> Result<Box<Program>> {
         let (setup, config) = (&self.setup, self.setup.node_config(self.id));
-        let (store, recovered) = lab::with(&setup.memo, || {
+        let (store, mut recovered) = lab::with(&setup.memo, || {
             Store::open(self.home.drive.disk(), &self.home.paths, &setup.trust, config.storage_cap_bytes)
         })?;
+        // A simulated device's wall clock runs on while the power is off.
+        recovered.boot.has_hardware_clock = true;
         let mut rng =
             fastrand::Rng::with_seed(setup.scenario.seed_for(self.id, "start", now_us) ^ u64::from(self.life));
         self.clocks.uptime_lead_us = rng.u64(..MAX_UPTIME_LEAD_US);

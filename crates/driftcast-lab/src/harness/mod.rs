@@ -6,6 +6,7 @@
 mod attacker;
 mod budgets;
 mod clocks;
+mod decisions;
 mod device;
 mod drive;
 mod floods;

@@ -7,14 +7,15 @@ use anyhow::Result;
 use driftcast_core::node::Node;
 use driftcast_core::parcel::Parcel;
 use driftcast_core::statement::Trust;
-use driftcast_core::{Now, Timestamp, sha256};
-use driftcast_issuer::{Content, Decision, Feed, Heard, Issuer, IssuerError};
+use driftcast_core::{Now, Timestamp};
+use driftcast_issuer::{Feed, Heard, Issuer, IssuerError};
 use driftcast_store::Disk;
 
 use super::clocks::Clocks;
+use super::decisions::Operator;
 use super::rotation::{renewals, rotate, steal};
 use super::{Drive, NEVER, TaskKind};
-use crate::record::{Digest, EventKind};
+use crate::record::EventKind;
 use crate::scenario::{DeviceId, SECOND_US, Scenario, micros};
 
 const RETRY_US: u64 = SECOND_US;
@@ -29,12 +30,21 @@ pub(super) struct Publisher {
     /// Whether an errand is out.
     busy: bool,
     retry_at_us: u64,
+    has_dates: bool,
+    /// When the issuer next looks for scheduled releases that are due, by its own clock.
+    next_date: Option<Timestamp>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Deed {
-    Publish { bundle: usize },
-    Rotate { after_theft: bool },
+    /// Promotions count from 1.
+    Publish {
+        bundle: usize,
+        promotion: usize,
+    },
+    Rotate {
+        after_theft: bool,
+    },
     Steal,
 }
 
@@ -56,6 +66,9 @@ pub(super) struct Errand {
     trust: Trust,
     kind: TaskKind,
     order: Option<(Order, Timestamp)>,
+    origin_unix_ms: i64,
+    began_us: u64,
+    next_date: Option<Timestamp>,
 }
 
 pub(super) struct Outcome {
@@ -64,6 +77,7 @@ pub(super) struct Outcome {
     /// What the issuer has signed again by itself.
     pub renewals: Vec<EventKind>,
     is_order_done: bool,
+    next_date: Option<Timestamp>,
     /// For the issuer's node.
     pub parcel: Result<Option<Parcel>>,
 }
@@ -80,8 +94,10 @@ fn date<'a>(orders: impl IntoIterator<Item = &'a mut Order>) {
 impl Publisher {
     pub fn new(scenario: &Scenario) -> Self {
         let lives = scenario.lives(DeviceId::ISSUER);
-        let bundles =
-            scenario.bundles.iter().enumerate().map(|(bundle, listed)| (listed.at_us, Deed::Publish { bundle }));
+        let bundles = scenario.bundles.iter().enumerate().flat_map(|(bundle, listed)| {
+            let times = [listed.at_us].into_iter().chain(listed.stages().iter().skip(1).map(|stage| Some(stage.at_us)));
+            times.zip((0..).map(move |promotion| Deed::Publish { bundle, promotion }))
+        });
         let rotations = scenario.spec.rotations.iter().flat_map(|spec| {
             [(spec.stolen_s, Deed::Steal), (Some(spec.at_s), Deed::Rotate { after_theft: spec.stolen_s.is_some() })]
         });
@@ -94,14 +110,23 @@ impl Publisher {
         deeds.sort_by_key(|(at_us, _)| *at_us);
         let mut orders: Vec<_> = deeds.into_iter().filter_map(order).collect();
         date(&mut orders);
-        Self { orders: orders.into(), feed: None, has_news: false, busy: false, retry_at_us: 0 }
+        let has_dates = scenario.bundles.iter().any(|bundle| bundle.not_before_us().is_some());
+        Self {
+            orders: orders.into(),
+            feed: None,
+            has_news: false,
+            busy: false,
+            retry_at_us: 0,
+            has_dates,
+            next_date: None,
+        }
     }
 
     /// Takes over from an earlier process. Bundles that fell due in between are asked for now. Rotations are not:
     /// they may have been made.
-    pub fn rejoin(&mut self, now_us: u64, published: &BTreeSet<usize>) {
+    pub fn rejoin(&mut self, now_us: u64, published: &BTreeSet<(usize, usize)>) {
         self.orders.retain(|order| match order.deed {
-            Deed::Publish { bundle } => !published.contains(&bundle),
+            Deed::Publish { bundle, promotion } => !published.contains(&(bundle, promotion)),
             Deed::Rotate { .. } | Deed::Steal => order.asked_us >= now_us,
         });
         self.orders.iter_mut().for_each(|order| order.asked_us = order.asked_us.max(now_us));
@@ -110,6 +135,11 @@ impl Publisher {
 
     pub fn start(&mut self, issuer: Issuer) {
         (self.feed, self.has_news, self.busy) = (Some(Arc::new(Feed::new(issuer))), true, false);
+        self.review_dates();
+    }
+
+    fn review_dates(&mut self) {
+        self.next_date = self.has_dates.then_some(Timestamp(0));
     }
 
     pub fn stop(&mut self) {
@@ -125,7 +155,8 @@ impl Publisher {
         let Some(feed) = self.feed.as_ref().filter(|_| !self.busy) else { return NEVER };
         let order_us = self.orders.front().map_or(NEVER, |order| order.asked_us);
         let feed_us = if self.has_news { 0 } else { clocks.scenario_us(feed.due_at()) };
-        order_us.min(feed_us).max(self.retry_at_us)
+        let date_us = self.next_date.map_or(NEVER, |date| clocks.reads_us(date));
+        order_us.min(feed_us).min(date_us).max(self.retry_at_us)
     }
 
     pub fn errand(&mut self, clocks: &Clocks, now_us: u64, node: &Node, drive: &dyn Drive) -> Option<Errand> {
@@ -134,7 +165,8 @@ impl Publisher {
         // A release is dated from when it was asked for, however long it then waits for its turn.
         let dated = |order: &Order| (*order, Timestamp::from_unix_ms(clocks.now(order.dated_us).wall_ms));
         let order = self.orders.front().filter(|order| order.asked_us <= now_us).map(dated);
-        let kind = match (order, std::mem::take(&mut self.has_news)) {
+        let has_date = self.next_date.is_some_and(|date| clocks.reads_us(date) <= now_us);
+        let kind = match (order, std::mem::take(&mut self.has_news) || has_date) {
             (Some(_), _) => TaskKind::Publish,
             (None, true) => TaskKind::Confer,
             (None, false) => TaskKind::Heartbeat,
@@ -147,13 +179,18 @@ impl Publisher {
             trust: node.trust().clone(),
             kind,
             order,
+            origin_unix_ms: clocks.origin_unix_ms,
+            began_us: now_us,
+            next_date: self.next_date,
         })
     }
 
     pub fn finish(&mut self, now_us: u64, outcome: &Outcome) {
         self.busy = false;
+        self.next_date = outcome.next_date;
         if outcome.is_order_done {
             self.orders.pop_front();
+            self.review_dates();
         }
         if outcome.parcel.is_err() {
             self.retry_at_us = now_us + RETRY_US;
@@ -168,16 +205,21 @@ impl Errand {
     }
 
     pub fn bytes(&self, scenario: &Scenario) -> u64 {
-        let Some((Order { deed: Deed::Publish { bundle }, .. }, _)) = self.order else { return 0 };
+        let Some((Order { deed: Deed::Publish { bundle, .. }, .. }, _)) = self.order else { return 0 };
         scenario.check_bundle(bundle).unwrap_or(0)
     }
 
     pub fn run(self, scenario: &Scenario) -> Outcome {
-        let (mut events, mut is_order_done) = (Vec::new(), false);
+        let (mut events, mut is_order_done, mut next_date) = (Vec::new(), false, self.next_date);
+        let now = self.order.map_or(Timestamp::from_unix_ms(self.now.wall_ms), |(_, dated)| dated);
+        let operator = Operator { scenario, issuer: self.feed.issuer(), origin_unix_ms: self.origin_unix_ms, now };
         let mut attempt = || {
             self.feed.hear(&self.heard)?;
-            if let Some((order, now)) = self.order {
-                let loot = self.carry_out(scenario, order.deed, now, &mut events)?;
+            if next_date.is_some_and(|date| date <= now) {
+                next_date = operator.sign_due(&mut events)?;
+            }
+            if let Some((order, _)) = self.order {
+                let loot = self.carry_out(&operator, order.deed, &mut events)?;
                 is_order_done = true;
                 if loot.is_some() {
                     return Ok(loot);
@@ -187,26 +229,21 @@ impl Errand {
         };
         let parcel = attempt();
         let renewals = parcel.iter().flatten().flat_map(|it| renewals(self.trust.clone(), it)).collect();
-        Outcome { events: (self.order.map_or(0, |(order, _)| order.asked_us), events), renewals, is_order_done, parcel }
+        let asked_us = self.order.map_or(self.began_us, |(order, _)| order.asked_us);
+        Outcome { events: (asked_us, events), renewals, is_order_done, next_date, parcel }
     }
 
     /// Returns a thief's parcel, which the issuer's node is the first to hear.
-    fn carry_out(
-        &self,
-        scenario: &Scenario,
-        deed: Deed,
-        now: Timestamp,
-        events: &mut Vec<EventKind>,
-    ) -> Result<Option<Parcel>> {
-        let issuer = self.feed.issuer();
+    fn carry_out(&self, operator: &Operator, deed: Deed, events: &mut Vec<EventKind>) -> Result<Option<Parcel>> {
+        let Operator { scenario, issuer, now, .. } = *operator;
         match deed {
-            Deed::Publish { bundle } => match publish(scenario, issuer, bundle, now) {
+            Deed::Publish { bundle, promotion } => match operator.publish(bundle, promotion) {
                 // The directory was restored from before a rotation, so the operator makes new keys.
                 Err(error) if matches!(error.downcast_ref(), Some(IssuerError::NoKey { .. })) => {
                     events.extend(rotate(scenario, issuer, false, now)?);
-                    events.push(publish(scenario, issuer, bundle, now)?);
+                    events.extend(operator.publish(bundle, promotion)?);
                 }
-                published => events.push(published?),
+                published => events.extend(published?),
             },
             Deed::Rotate { after_theft } => events.extend(rotate(scenario, issuer, after_theft, now)?),
             Deed::Steal => match steal(&*self.disk, issuer, now) {
@@ -221,22 +258,4 @@ impl Errand {
         }
         Ok(None)
     }
-}
-
-/// Publishes one of the scenario's bundles, and returns its event.
-pub(super) fn publish(scenario: &Scenario, issuer: &Issuer, bundle: usize, issued: Timestamp) -> Result<EventKind> {
-    let (bytes, about) = (scenario.read_bundle(bundle)?, &scenario.bundles[bundle]);
-    let sha256 = Digest(sha256(&bytes));
-    let start = issuer.begin(&about.class.parse()?)?;
-    // The operator passes `--unheard`, and does not wait for an issuer that has lost its state to hear the fleet.
-    let decision = Decision { content: Content::Bundle(bytes), urgent: about.urgent || start.is_blind(), now: issued };
-    let made = match issuer.decide(start, &decision, &|_| ()) {
-        // The operator looks at the conflict, and does as the refusal says.
-        Err(IssuerError::Unreviewed { class, .. }) => {
-            issuer.decide(issuer.begin(&class)?, &Decision { urgent: true, ..decision }, &|_| ())
-        }
-        made => made,
-    };
-    let version = made?.release.version.0;
-    Ok(EventKind::Published { bundle, class: about.class.clone(), version, sha256 })
 }

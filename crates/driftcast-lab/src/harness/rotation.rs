@@ -6,13 +6,14 @@ use std::sync::Arc;
 use anyhow::Result;
 use bytes::Bytes;
 use driftcast_core::parcel::Parcel;
-use driftcast_core::statement::{Kind, Release, Trust};
+use driftcast_core::statement::{Kind, Trust};
 use driftcast_core::{Timestamp, Version, sha256};
 use driftcast_issuer::{Change, Issuer, Record, Revocation};
 use driftcast_store::disk::parent;
 use driftcast_store::{Disk, FakeDisk};
 
 use super::FakeDrive;
+use super::decisions::{release_events, statement_events};
 use super::home::{issuer_paths, read_tree, write_tree};
 use crate::record::{Digest, EventKind};
 use crate::scenario::{DeviceId, Scenario};
@@ -32,12 +33,14 @@ pub(super) fn rotate(
     let change = Change { revocation, unheard: true, ..Change::default() };
     let mut entropy = || std::array::from_fn(|_| rng.u8(..));
     let rotation = issuer.accept(&issuer.propose(&change, &[], now, &mut entropy)?)?;
-    let event = |Record { class, version, sha256, .. }| EventKind::Resigned {
-        class: class.into(),
-        version: version.0,
-        sha256: Digest(sha256),
+    let events = |Record { class, version, sha256, rollout, .. }| {
+        statement_events(&class, (version, sha256), rollout.map(|staged| (staged.version, staged.sha256)), resigned)
     };
-    Ok(rotation.resigned.into_iter().map(event).collect())
+    Ok(rotation.resigned.into_iter().flat_map(events).collect())
+}
+
+fn resigned(class: String, version: u64, sha256: Digest) -> EventKind {
+    EventKind::Resigned { class, version, sha256 }
 }
 
 /// An event for each release in `parcel` that signs a conflict's winner again above its rival.
@@ -45,13 +48,8 @@ pub(super) fn rotate(
 pub(super) fn renewals(mut trust: Trust, parcel: &Parcel) -> Vec<EventKind> {
     let of_kind = |kind| parcel.statements.iter().filter(move |it| it.head().kind == kind);
     of_kind(Kind::Root).for_each(|root| _ = trust.extend(root.clone()));
-    let event = |release: Release| EventKind::Resigned {
-        class: release.class.to_string(),
-        version: release.version.0,
-        sha256: Digest(release.sha256),
-    };
     let verified = of_kind(Kind::Release).filter_map(|statement| trust.verify_release(statement).ok());
-    verified.filter(|it| it.lineage.restates.is_some()).map(event).collect()
+    verified.filter(|it| it.lineage.restates.is_some()).flat_map(|release| release_events(&release, resigned)).collect()
 }
 
 /// A thief copies the issuer's files, and continues each class's log with a huge version.

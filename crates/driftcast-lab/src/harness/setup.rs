@@ -12,8 +12,8 @@ use driftcast_core::{ClassName, MIN_MTU, Timestamp};
 use driftcast_issuer::Issuer;
 use driftcast_store::FakeDisk;
 
+use super::decisions::Operator;
 use super::home::{Tree, issuer_paths, read_tree};
-use super::publisher::publish;
 use super::{FakeDrive, Goal, Knowledge};
 use crate::hostile::Arsenal;
 use crate::record::EventKind;
@@ -71,7 +71,8 @@ impl Setup {
                 scenario.check_bundle(index)?;
                 continue;
             }
-            preinstalled.push(publish(&scenario, &issuer, index, origin).with_context(|| format!("bundle {index}"))?);
+            let operator = Operator { scenario: &scenario, issuer: &issuer, origin_unix_ms, now: origin };
+            preinstalled.extend(operator.publish(index, 0).with_context(|| format!("bundle {index}"))?);
             preinstall = issuer.export()?;
             arsenal = arsenal.with(&preinstall);
         }
@@ -99,7 +100,8 @@ impl Setup {
         let Some(group) = self.scenario.group(device) else { return driftcast_issuer::relay_config() };
         let taken = self.classes.iter().filter(|class| self.scenario.takes(device, class.as_str()));
         let classes = group.classes.as_ref().map(|_| taken.cloned().collect());
-        Config { classes, storage_cap_bytes: group.cap_bytes.unwrap_or(u64::MAX), ..Config::default() }
+        let (draw, groups) = (self.scenario.draw(device), group.member_of.clone());
+        Config { classes, draw, groups, storage_cap_bytes: group.cap_bytes.unwrap_or(u64::MAX), ..Config::default() }
     }
 
     pub(crate) fn link_config(&self, device: DeviceId, port: Port) -> LinkConfig {

@@ -108,11 +108,8 @@ impl Catalogue {
             if history.last().is_some_and(|last| last.version >= release.version) {
                 continue;
             }
-            let behind = history.last().and_then(|last| release.offset_of(last.tip())).unwrap_or(0);
-            let segments = release
-                .stretches()
-                .map(|(offsets, spec)| (spec, spec.len.saturating_sub(offsets.end.saturating_sub(behind))));
-            for (spec, known_bytes) in segments.chain([(&release.checkpoint.payload, 0)]) {
+            let staged = release.staged().into_iter().flat_map(|staged| payloads_after(staged, Some(&release)));
+            for (spec, known_bytes) in payloads_after(&release, history.last()).chain(staged) {
                 let carried = payloads.iter().find(|(hash, _)| spec.matches(hash));
                 if let Some((_, payload)) = carried.filter(|_| targets.iter().all(|target| target.spec != *spec)) {
                     targets.push(Arc::new(Target {
@@ -157,7 +154,7 @@ impl Catalogue {
 
 impl Target {
     pub fn is_in(&self, release: &Release) -> bool {
-        release.payloads().any(|spec| *spec == self.spec)
+        release.all_payloads().any(|spec| *spec == self.spec)
     }
 
     /// Genuine frames that carry the chosen symbols, with the anchors that they need.
@@ -170,6 +167,18 @@ impl Target {
             frames::prove(self, merkle_cap, &choice.leaves(self), mtu, choice != Choice::Sample)
         })
     }
+}
+
+/// A release's payloads, each with how many of its first bytes a device on `before` has already.
+fn payloads_after<'a>(
+    release: &'a Release,
+    before: Option<&Release>,
+) -> impl Iterator<Item = (&'a PayloadSpec, u64)> + use<'a> {
+    let behind = before.and_then(|before| release.offset_of(before.tip())).unwrap_or(0);
+    let segments = release
+        .stretches()
+        .map(move |(offsets, spec)| (spec, spec.len.saturating_sub(offsets.end.saturating_sub(behind))));
+    segments.chain([(&release.checkpoint.payload, 0)])
 }
 
 fn remember<T>(history: &mut Vec<T>, newest: T) {

@@ -142,7 +142,7 @@ pub struct BundleSpec {
     pub at_s: Option<f64>,
     #[serde(default)]
     pub urgent: bool,
-    /// Whether the operator uses `rollback`. An earlier bundle of the class must then have the same file.
+    /// Whether the operator halts a rollout with `rollback`. The file is then that of the class's general bundle.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub rollback: bool,
     /// Who may activate it at first, as for `publish --stage`. The default is everyone.

@@ -293,7 +293,7 @@ pub(super) fn both_reports(scenario: &Scenario, lines: &[Value]) -> (Scores, [Va
         // Examples are worded for people, and the summary's figures are the others, rounded again.
         report["summary"] =
             report["summary"].as_str().and_then(|line| line.split(';').next()?.strip_prefix("FAIL")).into();
-        Promise::ALL.iter().for_each(|promise| report["promises"][promise.name()]["examples"] = Value::Null);
+        report["promises"].as_object_mut().unwrap().values_mut().for_each(|verdict| verdict["examples"] = Value::Null);
         report
     });
     (scores, reports)

@@ -71,6 +71,7 @@ pub struct Reporter {
 pub fn check(scenario: &Scenario, id: DeviceId) -> Result<()> {
     let name = scenario.roster.name(id);
     ensure!(scenario.is_honest(id), "{name} is hostile, so it cannot be a real daemon");
+    ensure!(!scenario.has_rollouts(), "{name} is a real daemon, so the scenario cannot stage or schedule a bundle");
     let faults = scenario.faults(id);
     if id == DeviceId::ISSUER {
         ensure!(faults.is_empty(), "a real issuer takes no scheduled faults; stop its machine instead");

@@ -46,13 +46,13 @@ struct Logged {
 impl Operator {
     /// Starts a thread for each class, so that a large bundle holds up no other class. `recorded` are the bundles that
     /// an earlier life of the host has recorded.
-    pub fn start(self, recorded: &BTreeSet<usize>) {
+    pub fn start(self, recorded: &BTreeSet<(usize, usize)>) {
         let told = self.setup.preinstall.payloads.iter().map(|payload| sha256(&payload.bytes));
         let (told, operator) = (Arc::new(Mutex::new(told.collect::<BTreeSet<_>>())), Arc::new(self));
         let bundles = &operator.setup.scenario.bundles;
         for class in operator.setup.scenario.classes() {
             let of_class = (0..bundles.len()).filter(|&bundle| bundles[bundle].class == class).enumerate();
-            let due: Vec<_> = (of_class.filter(|(_, bundle)| !recorded.contains(bundle)))
+            let due: Vec<_> = (of_class.filter(|(_, bundle)| !recorded.contains(&(*bundle, 0))))
                 .filter_map(|(place, bundle)| Some((bundles[bundle].at_us?, place, bundle)))
                 .collect();
             let (operator, told) = (operator.clone(), told.clone());
