@@ -20,7 +20,6 @@ The log's lines store nothing new. A line has its statement already, under the a
 3f2bd40 could sign a revocation between the general version and the staged one, which the audience would refuse. It would also reuse the
 staged positions of the patch log, and drop field 66 in a rotation. So the state has format 5 while one of the log's live releases has a
 rollout, and format 4 before and after. 3f2bd40 refuses format 5. Staging is refused while the same machine's daemon is an earlier program.
-An exported log that has a rollout has format 2, since an earlier auditor would not show the staged bundle.
 
 ## A halt against a promotion that did not know of it
 
@@ -45,10 +44,15 @@ Devices may run the promotion until the two machines meet. Only an urgent halt k
 | Staging when the class's release was only heard, or may exist unheard | The same |
 | A new stage while a due schedule is unsigned | The fleet runs the scheduled bundle, and would go back |
 | The staged bundle again with no date, while its date is ahead | A forgotten option would release it early |
+| A date over ten minutes past, unless the command is only run again | At first this was a warning, and a mistyped year released the bundle to everyone |
+| `resume` during a rollout, without `--keep-rollouts` | It brought back a schedule that was cancelled after the backup, and said nothing of it |
 | Any rollout in a panel's class | Approvers are shown one bundle, and nobody could sign the plain release on the date |
 
 A routine publication of the general bytes leaves the rollout alone, so that an hourly job cannot halt it. Without a rollout, such a
 publication signs a new version, as it always has.
+
+A snapshot of the directory with its floor looks intact. If it is from before a cancellation, and its daemon hears no neighbour in its
+first 5 s or before the date, it signs the cancelled bundle. Devices refuse that only if they have an urgent cancellation.
 
 ## Thieves
 

@@ -21,6 +21,7 @@ use crate::replica::attestation::Note;
 use crate::replica::ledger::Ledger;
 use crate::replica::line::Record;
 use crate::replica::machine::Machine;
+use crate::replica::rollout_report::RolloutReport;
 use crate::replica::state::State;
 use crate::replica::status::{self, ClassReport, Contender, Status};
 use crate::replica::upkeep::{self, Losses};
@@ -316,6 +317,13 @@ impl Issuer {
     /// another disk. The issuer then goes on as it did before it was restored.
     pub fn resume(&self) -> Result<()> {
         self.change(|state| state.restores.resume())
+    }
+
+    /// The rollouts that [`Self::resume`] would carry on, although a forgotten release may have ended them.
+    pub fn rollouts_in_doubt(&self) -> Result<Vec<(ClassName, RolloutReport)>> {
+        let ledger = self.0.read()?;
+        let doubted = ledger.offers().filter(|(class, _)| ledger.state.restores.may_lack_release(class));
+        Ok(doubted.filter_map(|(class, (_, own))| Some((class.clone(), RolloutReport::of(own)?))).collect())
     }
 
     /// Takes note that the relay has a neighbour, from which it has had time to learn a later root.

@@ -11,8 +11,6 @@ use crate::replica::line::{Line, Record};
 use crate::replica::state::Signed;
 
 const FORMAT: u32 = 1;
-/// The format of a log that has a rollout. An earlier program must refuse that, since it would not show the staged bundle.
-const ROLLOUT_FORMAT: u32 = 2;
 /// The limit on the file, which has room for about 700,000 lines.
 pub const MAX_TRAIL_BYTES: u64 = 1_000_000_000;
 /// A parsed line takes many times its length in memory. Only the header may be longer.
@@ -66,7 +64,7 @@ impl From<Line> for Exported {
 pub enum TrailError {
     #[error("it does not start with the header that `driftcast issuer log --export` writes")]
     NoHeader,
-    #[error("it has format {0}, and this program reads only formats {FORMAT} and {ROLLOUT_FORMAT}; upgrade it")]
+    #[error("it has format {0}, and this program reads only format {FORMAT}; upgrade it")]
     UnknownFormat(u32),
     #[error("line {line} of the file is altered or damaged: {cause}")]
     Damaged { line: usize, cause: String },
@@ -80,9 +78,7 @@ impl Trail {
 
     pub(super) fn new(fleet: String, roots: Vec<Signed>, newest: Vec<Signed>, lines: Vec<Line>) -> Self {
         let (count, pages) = (lines.len(), BTreeMap::new());
-        let driftcast_log =
-            if lines.iter().any(|line| line.record.rollout.is_some()) { ROLLOUT_FORMAT } else { FORMAT };
-        Self { header: Header { driftcast_log, fleet, lines: count, roots, newest, pages }, lines }
+        Self { header: Header { driftcast_log: FORMAT, fleet, lines: count, roots, newest, pages }, lines }
     }
 
     /// The file's text.
@@ -111,7 +107,7 @@ impl Trail {
         let mut rows = (1..).zip(text.lines()).filter(|(_, row)| !row.trim().is_empty());
         let first = rows.next().ok_or(TrailError::NoHeader)?;
         let header = match parse(first, MAX_HEADER_BYTES).map_err(|_| TrailError::NoHeader)? {
-            Format { driftcast_log: FORMAT | ROLLOUT_FORMAT } => parse(first, MAX_HEADER_BYTES)?,
+            Format { driftcast_log: FORMAT } => parse(first, MAX_HEADER_BYTES)?,
             Format { driftcast_log: other } => return Err(TrailError::UnknownFormat(other)),
         };
         Ok(Self { header, lines: rows.map(parse_line).collect::<Result<_, _>>()? })

@@ -356,6 +356,9 @@ fn earlier_bundle(machine: &Machine, shelf: &Shelf<'_>, name: &DecisionName) -> 
         if machine.stores.is_cut_off && (found.is_some() || (logged.is_some() && !shelf.has_every_list())) {
             return IssuerError::NoCopy { class: class.clone(), version };
         }
+        if log.iter().any(|it| it.class == *class && it.rollout.as_ref().is_some_and(|it| it.version == version)) {
+            return refused(class)(RolloutRefusal::StagedVersion(version));
+        }
         let kept: std::collections::BTreeSet<_> = kept().map(|(release, _)| release.version).collect();
         let kept = kept.into_iter().rev().filter(|kept| *kept != version).collect();
         IssuerError::NoVersion { class: class.clone(), version, kept }

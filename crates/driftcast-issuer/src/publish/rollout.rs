@@ -1,7 +1,7 @@
 //! What a decision does to its class's rollout: starts it, widens it, ends it, or leaves it as it is.
 
 use driftcast_format::statement::{Audience, Release, Rollout, RolloutTerms};
-use driftcast_format::{ClassName, Timestamp, sha256};
+use driftcast_format::{ClassName, Timestamp, Version, sha256};
 
 use super::{Content, Decision, Follows, Publication, routine};
 use crate::history::Mark;
@@ -27,6 +27,11 @@ pub enum RolloutRefusal {
          version from `driftcast issuer log`"
     )]
     NothingToHalt,
+    #[error(
+        "{0} is the version of a staged bundle. To halt a rollout, leave the version out. To give its bundle to \
+         everyone, promote it or publish its file"
+    )]
+    StagedVersion(Version),
     #[error("the bundle is staged for {0} already, and a stage only widens. `driftcast issuer rollback` halts it")]
     Narrows(Audience),
     #[error(

@@ -210,11 +210,23 @@ fn refuse_daemon(paths: &Paths) -> Result<()> {
 pub struct ResumeArgs {
     #[command(flatten)]
     place: Place,
+
+    /// Go on with the staged and scheduled releases too, since none of them was cancelled
+    #[arg(long)]
+    keep_rollouts: bool,
 }
 
 impl ResumeArgs {
     pub fn run(self) -> Result<()> {
         let issuer = self.place.open()?;
+        let describe = |(class, staged): &(_, _)| format!("\n  {class} {}", super::rollout::describe(staged));
+        let doubted: String = issuer.rollouts_in_doubt()?.iter().map(describe).collect();
+        ensure!(
+            doubted.is_empty() || self.keep_rollouts,
+            "nothing was resumed, since that would bring back any of these rollouts that was cancelled after the \
+             backup:{doubted}\nIf `driftcast device status` on a gateway still shows each, pass --keep-rollouts. \
+             Otherwise this issuer lacks a release, so publish each class with --urgent"
+        );
         issuer.resume()?;
         writeln!(stdout(), "resumed; make sure that no other copy of this issuer is ever used")?;
         super::status::warn(&issuer)

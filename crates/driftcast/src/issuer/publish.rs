@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::{Arg, Args};
-use driftcast_core::{Bytes, ClassName, MAX_BUNDLE_BYTES, Timestamp, Version};
+use driftcast_core::{Bytes, ClassName, MAX_BUNDLE_BYTES, Timestamp, Version, sha256};
 use driftcast_issuer::guard::{self, Allow, Candidate};
 use driftcast_issuer::{
     AuditedLine, Content, Decision, DecisionName, Follows, Issuer, LineKind, Memory, Proof, Proposal, Publication,
@@ -314,6 +314,11 @@ impl PublishArgs {
             let newest = known.iter().find(|known| known.class == *class);
             let previous_len = newest.and_then(|newest| newest.bundle_bytes);
             previous = newest.map(|newest| newest.version);
+            self.terms.refuse_past(|date| {
+                let staged = newest.and_then(|newest| newest.rollout.as_ref());
+                staged.is_some_and(|it| (it.not_before_unix_ms, it.sha256) == (Some(date.unix_ms()), sha256(&bundle)))
+                    || issuer.bundle(class, None).is_ok_and(|general| general == bundle)
+            })?;
             classes = known.into_iter().map(|known| known.class).collect();
             let allow = Allow {
                 private_key: self.allow_private_key,
@@ -357,7 +362,7 @@ impl PublishArgs {
 /// Tells the operator what a publication has replaced.
 fn announce(issuer: &Issuer, publication: Publication) -> Record {
     wait_for_clock(publication.release.top_version());
-    if let Some(change) = publication.ends.and_then(|old| rollout::describe_change(&old, &publication.record)) {
+    if let Some(change) = publication.ends.map(|old| rollout::describe_change(&old, &publication.record)) {
         eprintln!("note: {change}");
     }
     match publication.follows {

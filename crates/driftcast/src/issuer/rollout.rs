@@ -2,12 +2,16 @@
 
 use std::time::UNIX_EPOCH;
 
+use anyhow::{Result, ensure};
 use clap::Args;
 use driftcast_core::statement::{Audience, RolloutTerms};
 use driftcast_core::{Timestamp, Version};
 use driftcast_issuer::{Record, RolloutReport};
 
 use super::{date, now};
+
+/// A job that was slow to start may give a date this long past. No two zones are as close.
+const LATE_CS: u64 = 60_000;
 
 #[derive(Debug, Args)]
 pub(super) struct StageArgs {
@@ -33,11 +37,20 @@ pub(super) struct TermsArgs {
 }
 
 impl TermsArgs {
+    /// A mistyped year or zone must not release a bundle at once. A command that is only run again may have an old date.
+    pub fn refuse_past(&self, is_run_again: impl FnOnce(Timestamp) -> bool) -> Result<()> {
+        let Some(past) = self.not_before.filter(|time| *time <= now()) else { return Ok(()) };
+        let text = format!("{} has passed, so --not-before holds nothing back", date(past.unix_ms()));
+        ensure!(
+            past.0 + LATE_CS > now().0 || is_run_again(past),
+            "{text}. Check the date and its zone, or leave it out"
+        );
+        eprintln!("warning: {text}");
+        Ok(())
+    }
+
     pub fn terms(&self) -> Option<RolloutTerms> {
         let Self { stage, not_before } = self;
-        if let Some(past) = not_before.filter(|time| *time <= now()) {
-            eprintln!("warning: {} has passed, so --not-before holds nothing back", date(past.unix_ms()));
-        }
         let is_given = !stage.stage.is_empty() || not_before.is_some();
         is_given.then(|| RolloutTerms { audience: stage.audience(), not_before: *not_before })
     }
@@ -78,16 +91,32 @@ pub(super) fn describe(rollout @ RolloutReport { version, sha256, bundle_bytes, 
     format!("version {version} ({bundle_bytes} bytes, sha256 {sha256}) {terms}")
 }
 
+/// What the status says of a class's rollout.
+pub(super) fn describe_standing(rollout: &RolloutReport, is_first: bool) -> String {
+    let is_due = rollout.not_before_unix_ms.is_some_and(|time| time <= now().unix_ms());
+    let others = match (is_due && rollout.stage.is_everyone(), is_first) {
+        (true, _) => {
+            "; that date has come, and devices of an earlier Driftcast wait for `issuer run` or `issuer promote`"
+        }
+        (false, true) => "; other devices have no bundle",
+        (false, false) => "",
+    };
+    format!("; it stages {}{others}", describe(rollout))
+}
+
 /// What the operator may not expect of a release that takes the place of the rollout `old`.
-pub(super) fn describe_change(old: &RolloutReport, record: &Record) -> Option<String> {
+pub(super) fn describe_change(old: &RolloutReport, record: &Record) -> String {
+    let free = "A device that carries the bundle already needs only the new statement, and no patch";
     let unheard = "Until a device hears of this, it goes by that";
     match record.rollout.as_ref().filter(|new| new.sha256 == old.sha256) {
-        Some(new) => (new.not_before_unix_ms > old.not_before_unix_ms)
-            .then(|| format!("this puts off {}. {unheard}", describe(old))),
-        None if record.sha256 == old.sha256 && !record.retires => {
-            Some(format!("this completes the rollout of {}: every device gets that bundle now", describe(old)))
+        Some(new) if new.not_before_unix_ms > old.not_before_unix_ms => {
+            format!("this puts off {}. {unheard}", describe(old))
         }
-        None => Some(format!("this cancels {}. {unheard}", describe(old))),
+        Some(_) => format!("this follows {}. {free}", describe(old)),
+        None if record.sha256 == old.sha256 && !record.retires => {
+            format!("this completes the rollout of {}, which is now for everyone. {free}", describe(old))
+        }
+        None => format!("this cancels {}. {unheard}", describe(old)),
     }
 }
 

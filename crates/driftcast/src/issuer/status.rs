@@ -362,8 +362,7 @@ fn describe_class(report: &ClassReport) -> String {
             format!("a later version may exist, so it is not confirmed; {repeat} the class again, with --urgent")
         }
     };
-    let others = if report.retires { "; other devices have no bundle" } else { "" };
-    let staged = report.rollout.as_ref().map(|staged| format!("; it stages {}{others}", rollout::describe(staged)));
+    let staged = report.rollout.as_ref().map(|staged| rollout::describe_standing(staged, report.retires));
     format!("{} version {}: {standing}{}", report.class, report.version, staged.unwrap_or_default())
 }
 

@@ -45,6 +45,8 @@ fn a_stage_shows_in_the_status_the_log_and_the_audit_until_it_is_promoted() {
     succeeds(&mut command(&fleet, "promote", &["--stage=50%"]));
     let status: Value = serde_json::from_str(&succeeds(fleet.issuer("status").arg("--json"))).unwrap();
     assert_eq!(status["classes"][0]["rollout"]["stage"], "50%, group:depot");
+    let staged = status["classes"][0]["rollout"]["version"].to_string();
+    fails(&mut command(&fleet, "rollback", &[&staged]), "leave the version out");
 
     succeeds(fleet.issuer("log").arg("--export").arg(fleet.path("log")));
     let mut audit = driftcast();
@@ -85,11 +87,24 @@ fn mistakes_are_refused_with_their_causes() {
         ("two", &[FAR, "--urgent"], "for everyone, now"),
         ("two", &["--stage=5"], "such as 5%"),
         ("two", &["--not-before=2200-01-01T00:00:00"], "and a zone"),
+        ("two", &["--not-before=2020-01-01T00:00:00Z"], "Check the date"),
         ("", &["--stage=5%"], "--allow-shrink"),
         ("one", &[FAR], "given this bundle already"),
     ];
     mistakes.iter().for_each(|(bundle, flags, cause)| fails(&mut publish(&fleet, bundle, flags), cause));
     assert!(is_plain(&fleet, "one"));
+}
+
+#[test]
+fn a_restored_issuer_resumes_a_rollout_only_on_the_operators_word_even_after_a_rotation() {
+    let fleet = Fleet::new();
+    succeeds(&mut publish(&fleet, "one", &["--stage=5%"]));
+    fs::remove_dir_all(fleet.path("issuer.floor")).unwrap();
+    fleet.issuer("rotate").arg("--unheard").output().unwrap();
+    assert!(succeeds(&mut fleet.issuer("log")).contains("epoch 2"));
+    fails(&mut fleet.issuer("resume"), &hash("one")[..12]);
+    succeeds(fleet.issuer("resume").arg("--keep-rollouts"));
+    assert!(succeeds(&mut fleet.issuer("status")).contains("for 5%"));
 }
 
 #[test]
@@ -105,7 +120,11 @@ fn the_daemon_and_an_export_each_sign_a_release_whose_date_has_come() {
     assert!(
         complaints(fleet.issuer("export").arg(fleet.path("parcel"))).contains("has come") && is_plain(&fleet, "one")
     );
+    assert!(
+        succeeds(&mut publish(&fleet, "one", &["--not-before=1970-01-01T00:00:00.02Z"])).contains("nothing to sign")
+    );
     schedule_long_ago("two");
+    assert!(succeeds(&mut fleet.issuer("status")).contains("that date has come"));
     let _daemon = fleet.start_issuer(&[udp(address(), &[])]);
     wait_until("the daemon has signed it", || is_plain(&fleet, "two"));
 }
