@@ -4,10 +4,12 @@ mod in_between;
 mod revocations;
 mod rollout;
 
+use std::collections::BTreeSet;
+
 use self::in_between::InBetween;
 pub use self::in_between::{Prospect, STUCK_US};
 use self::revocations::Revocations;
-pub use self::rollout::Circumstances;
+pub use self::rollout::{Circumstances, Shortfall};
 use self::rollout::{Standing, Verdict};
 use super::Config;
 use super::carried::Carried;
@@ -79,12 +81,12 @@ pub struct Work {
     pub retry_at: Uptime,
     /// Since when every read of the file among the active bundles has failed.
     pub unread_since: Option<Uptime>,
-    /// Patching to a release of this statement gave the wrong bytes, so only its own checkpoints are trusted.
-    pub unpatchable: Version,
-    /// This release's own payloads do not give the bundle that it describes.
-    pub broken: Version,
-    /// The same for a staged release. The device then acts as one outside the audience.
-    pub broken_staged: Version,
+    /// Patching to these releases gave the wrong bytes, so only their own checkpoints are trusted.
+    pub unpatchable: BTreeSet<Version>,
+    /// These releases' own payloads do not give the bundles that they describe.
+    pub broken: BTreeSet<Version>,
+    /// What the device would lack to leave the staged bundle again.
+    pub way_back: Option<Shortfall>,
     /// How many bytes over the cap fetching the newest release would take.
     pub short_bytes: u64,
     /// How much memory beyond the limit making the newest release would take.
@@ -447,6 +449,9 @@ impl Class {
 
     pub fn activated(&mut self, release: Release) {
         self.floor = self.floor.max(Some(release.version));
+        for failed in [&mut self.work.unpatchable, &mut self.work.broken] {
+            failed.retain(|version| *version >= release.version);
+        }
         (self.work.has_given_way, self.work.unread_since, self.history.donor) = (false, None, None);
         if let Some((_, heard_at)) = self.same_date.take_if(|(version, _)| *version == release.general_body().version) {
             self.dates.reassign(release.issued, heard_at);

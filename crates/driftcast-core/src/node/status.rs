@@ -315,7 +315,7 @@ impl Sources<'_> {
             )
         } else if is_unvouched {
             Some("the floor was lost or copied; waiting for a heartbeat or release signed after this start".into())
-        } else if target.is_some_and(|target| target.version == class.work.broken) {
+        } else if target.is_some_and(|target| class.work.broken.contains(&target.version)) {
             Some("the newest release's payloads do not give the bundle that was signed".into())
         } else if state == ClassState::Current {
             active.filter(|active| self.is_left_out(active)).map(suspicion)

@@ -270,3 +270,19 @@ fn an_in_between_release_comes_by_its_checkpoint_although_withheld_ones_were_ann
     [&newest, &urgent, &withheld].into_iter().for_each(|it| device.hear_statement(it.release.statement()));
     fetch(&mut holder, &mut device, &urgent, 0.0, 30.0);
 }
+
+#[test]
+fn two_targets_that_both_patch_to_the_wrong_bytes_are_each_tried_once() {
+    let (mut signer, mut forgotten) = (Signer::new(256, 0), Signer::new(256, 0));
+    let own = forgotten.whole("bans", &noise(0, 5_000), false);
+    let mut truck = Device::new(&signer, 1, radio(256)).holding(&own);
+    let mut last = signer.whole("bans", &noise(1, 5_000), false);
+    for is_urgent in [true, false] {
+        last = crate::reserves::extend(&mut signer, &last, 300, is_urgent);
+        let mut steps = last.parcel();
+        steps.payloads.remove(0);
+        truck.node.import(truck.now, steps);
+        assert!(truck.start_job_after(200).is_none() && truck.has(&own));
+    }
+    assert!(truck.holding(&last).has(&last));
+}

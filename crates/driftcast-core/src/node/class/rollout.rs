@@ -14,12 +14,19 @@ const PATIENCE_US: u64 = 60_000_000;
 /// Where a device stands in a rollout whose audience it is in.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Standing {
-    /// It waits for the date, or for a later statement that is known to exist.
+    /// It waits for the date, for a later statement that is known to exist, or for the room to undo it.
     Waiting,
     /// The staged release is its best target, and the general one the next best.
     Eligible,
     /// It may not pass through the general release on its way to the staged one.
     SkipsGeneral,
+}
+
+/// By how many bytes a limit of the device's is too low.
+#[derive(Clone, Copy)]
+pub enum Shortfall {
+    Room(u64),
+    Memory(u64),
 }
 
 /// It names its release, so that it lapses as soon as another statement is the newest.
@@ -86,7 +93,7 @@ impl Class {
         self.highest_heard = self.highest_heard.max(self.rumoured.unwrap_or_default());
         let before = self.verdict.take();
         let staged =
-            self.staged().filter(|it| self.takes && self.admits(it) && it.version != self.work.broken_staged)?;
+            self.staged().filter(|it| self.takes && self.admits(it) && !self.work.broken.contains(&it.version))?;
         let since = before.filter(|before| before.staged == *staged).map_or(given.now, |before| before.progress_at);
         let progress_at = since.max(given.progress_at);
         let (standing, until) = self.standing_in(staged, progress_at, given)?;
@@ -109,7 +116,7 @@ impl Class {
             }
             // A later statement may have ended the rollout. It may also be a widening, which must drop no device.
             let is_superseded = given.announced.unwrap_or_default().max(self.highest_heard) > self.newest_version();
-            if is_superseded && had().next().is_none() {
+            if (is_superseded || self.work.way_back.is_some()) && had().next().is_none() {
                 return Some((Standing::Waiting, None));
             }
             let passed = had().filter_map(|bound| bound.rollout_terms()?.not_before).fold(staged.issued, Ord::max);

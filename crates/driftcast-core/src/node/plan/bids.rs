@@ -82,9 +82,8 @@ impl<'a> Inputs<'a> {
         for (&id, class) in &self.catalog.classes {
             let later_urgent = lacked(class).map_or(0, |own| all_lacked.iter().filter(|it| **it > own).count() as u64);
             let (library, mut is_overtaken) = (&libraries[&id], false);
-            for release in
-                class.targets().chain(class.scheduled()).filter(|release| release.version != class.work.broken)
-            {
+            let scheduled = class.scheduled().filter(|_| class.work.way_back.is_none());
+            for release in class.targets().chain(scheduled).filter(|it| !class.work.broken.contains(&it.version)) {
                 let mut routes = routes::routes(library, class, release);
                 let over_bytes = |route: &Route| self.setbacks.over_memory(library, route, self.config.memory_bytes);
                 if let Some(least_bytes @ 1..) = routes.iter().map(over_bytes).min() {

@@ -24,9 +24,11 @@ use self::room::{Room, Service};
 pub use self::room::{Wanted, remaking};
 use self::routes::Route;
 pub use self::setbacks::{Setbacks, UNREADABLE_LIMIT_US};
+pub use self::staged::way_back_shortfall;
 use super::Config;
 use super::carried::BRIEF_BYTES;
 use super::catalog::{Catalog, Class};
+use super::class::Shortfall;
 use super::holding::Holdings;
 use super::library::Library;
 use crate::parcel::Candidate;
@@ -75,6 +77,11 @@ pub struct Plan {
     pub has_lent_room: bool,
     /// The most that this plan can have on disk.
     pub planned_bytes: u64,
+}
+
+/// The room that no plan can free.
+fn fixed_bytes(catalog: &Catalog) -> u64 {
+    RESERVED_BYTES + catalog.classes.values().filter_map(|class| Some(class.active.as_ref()?.len)).sum::<u64>()
 }
 
 /// What became of the bids.
@@ -133,8 +140,7 @@ impl Inputs<'_> {
         let statements =
             classes.values().flat_map(Class::known_releases).flat_map(|release| release.statement().pieces());
         let statement_bytes: usize = statements.map(|piece| 2 * piece.len()).sum();
-        let active_bytes: u64 = classes.values().filter_map(|class| Some(class.active.as_ref()?.len)).sum();
-        let used_bytes = RESERVED_BYTES + statement_bytes as u64 + active_bytes;
+        let used_bytes = fixed_bytes(self.catalog) + statement_bytes as u64;
         let empty = Room::new(&libraries, self.setbacks, self.config, used_bytes);
 
         let (bids, short_of_memory) = self.bids(&libraries);
@@ -171,8 +177,12 @@ impl Inputs<'_> {
         }
         for (id, class) in classes {
             let admitted = room.admit_early(&Vec::from_iter(early.iter().filter(|bid| bid.id == *id)));
-            let short_bytes = admitted.err().filter(|_| class.next_version() > class.newest_version());
-            plan.short.extend(short_bytes.map(|short_bytes| (*id, short_bytes)));
+            let shortfall = class.scheduled().and(class.work.way_back).or(admitted.err().map(Shortfall::Room));
+            match shortfall.filter(|_| class.next_version() > class.newest_version()) {
+                Some(Shortfall::Room(bytes)) => _ = plan.short.insert(*id, bytes),
+                Some(Shortfall::Memory(bytes)) => _ = plan.short_of_memory.insert(*id, bytes),
+                None => {}
+            }
         }
         classes.iter().for_each(|(id, class)| room.admit_way_back(*id, class));
         self.admit_for_neighbours(&mut room, &plan.short_of_memory);

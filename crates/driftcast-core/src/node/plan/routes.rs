@@ -104,7 +104,7 @@ fn starts(library: &Library<'_>, class: &Class, release: &Release) -> impl Itera
         let is_at_hand = class.history.is_donor(other) || recipe.sources().all(has_begun);
         is_at_hand.then_some((Origin::FormerCheckpoint, recipe, from))
     });
-    let is_patchable = class.work.unpatchable != release.general_body().version;
+    let is_patchable = !class.work.unpatchable.contains(&release.version);
     let patched: Vec<_> = waypoint.chain(empty).chain(active).chain(former).filter(|_| is_patchable).collect();
     patched.into_iter().chain([own])
 }

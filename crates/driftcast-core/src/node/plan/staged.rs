@@ -1,10 +1,39 @@
 //! The room that rollouts get, apart from the ordinary bid of a staged release that is due.
 
+use std::collections::BTreeMap;
+
 use super::bids::Bid;
 use super::room::{Room, Service};
-use super::routes;
+use super::{Setbacks, fixed_bytes, routes};
 use crate::ClassId;
-use crate::node::catalog::Class;
+use crate::node::Config;
+use crate::node::carried::BRIEF_BYTES;
+use crate::node::catalog::Catalog;
+use crate::node::class::{Class, Shortfall};
+use crate::node::holding::Holdings;
+use crate::node::job::Origin;
+use crate::node::library::Library;
+
+/// What a device on the staged bundle would lack to rebuild the general one from its checkpoint, with a brief revocation
+/// on top. A patch needs less, so a device could otherwise enter a rollout that it can never leave.
+///
+/// It takes no payload to be held, so that the plan's own evictions cannot change the answer.
+pub fn way_back_shortfall(catalog: &Catalog, class: &Class, config: &Config) -> Option<Shortfall> {
+    let staged = class.staged().filter(|_| class.takes)?;
+    let general = class.newest.as_ref().filter(|general| general.len > 0)?;
+    let (id, holdings, setbacks) = (class.name.id(), Holdings::new(), Setbacks::default());
+    let libraries = BTreeMap::from([(id, Library::of(class, &holdings))]);
+    let route =
+        routes::routes(&libraries[&id], class, general).into_iter().find(|it| it.origin == Origin::Checkpoint)?;
+    let others_bytes = fixed_bytes(catalog) - class.active.as_ref().map_or(0, |active| active.len);
+    let used_bytes = others_bytes + staged.len + BRIEF_BYTES + setbacks.need(&route, config.memory_bytes).scratch_bytes;
+    let admitted =
+        Room::new(&libraries, &setbacks, config, used_bytes).admit(id, &route.payloads, (staged.len, general.len));
+    match setbacks.over_memory(&libraries[&id], &route, config.memory_bytes) {
+        0 => admitted.err().map(Shortfall::Room),
+        short_bytes => Some(Shortfall::Memory(short_bytes)),
+    }
+}
 
 impl Room<'_> {
     /// Admits the best that fits of one release's [early](Bid::is_early) bids, and the others as its detours. If none

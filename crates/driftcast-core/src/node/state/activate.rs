@@ -50,7 +50,8 @@ impl State {
             Assembled::Needs(need) => self.setbacks.note_need(release, job.origin, need),
             Assembled::WrongBytes if job.origin == Origin::Checkpoint => self.note_broken(release),
             Assembled::WrongBytes => {
-                (class.work.unpatchable, class.work.waypoint) = (release.general_body().version, None)
+                class.work.unpatchable.insert(release.version);
+                class.work.waypoint = None;
             }
         }
     }
@@ -79,8 +80,7 @@ impl State {
     }
 
     fn note_broken(&mut self, release: &Release) {
-        let work = &mut self.class_of(release).work;
-        *if release.is_staged() { &mut work.broken_staged } else { &mut work.broken } = release.version;
+        self.class_of(release).work.broken.insert(release.version);
         let (class, version) = (&release.class, release.version);
         let message = format!("the payloads of {class} version {version} do not give the bundle that was signed");
         self.agenda.report_trouble(message);

@@ -42,7 +42,8 @@ impl State {
             Prospect::Building
         } else if is_rejected
             || !class.is_eligible(release)
-            || [class.work.broken, class.work.unfit].contains(&release.version)
+            || class.work.broken.contains(&release.version)
+            || class.work.unfit == release.version
         {
             Prospect::Failed
         } else if routes::routes(library, class, release)[0].is_in_hand && self.catalog.vouches_for(class, release) {

@@ -24,6 +24,7 @@ impl State {
     pub(super) fn replan(&mut self, now: Now) {
         self.agenda.plan_is_stale = false;
         self.agenda.jobs.reconsider();
+        self.measure_ways_back();
         self.judge_rollouts(now.uptime);
         self.sort_in_between(now.uptime);
         self.forget_superseded(now.uptime);
@@ -157,7 +158,7 @@ impl State {
         }
         // A job that paused would only be run again if the plan cannot resume from its waypoint, or has not done so.
         let is_passed_over = |at: &Waypoint| origin != Origin::Waypoint && release.offset_of(at.position).is_some();
-        let may_pause = class.work.unpatchable != release.general_body().version
+        let may_pause = !class.work.unpatchable.contains(&release.version)
             && !class.work.waypoint.as_ref().is_some_and(is_passed_over)
             && self.has_memory_for_waypoint(&release);
         let is_there = class.work.waypoint.as_ref().is_some_and(|at| at.position == release.checkpoint.position);

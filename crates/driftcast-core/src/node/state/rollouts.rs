@@ -5,12 +5,19 @@ use std::collections::BTreeSet;
 use super::State;
 use crate::Uptime;
 use crate::node::class::Circumstances;
+use crate::node::plan::way_back_shortfall;
 use crate::node::timers::Timer;
 use crate::statement::GroupName;
 
 impl State {
     pub fn join_groups(&mut self, groups: BTreeSet<GroupName>) {
         (self.config.groups, self.agenda.plan_is_stale) = (groups, true);
+    }
+
+    pub(super) fn measure_ways_back(&mut self) {
+        let shortfall = |class| way_back_shortfall(&self.catalog, class, &self.config);
+        let shortfalls: Vec<_> = self.catalog.classes.values().map(shortfall).collect();
+        self.catalog.classes.values_mut().zip(shortfalls).for_each(|(class, it)| class.work.way_back = it);
     }
 
     /// Call it before each plan, and whenever the clock may have learned something. Returns whether a standing changed.

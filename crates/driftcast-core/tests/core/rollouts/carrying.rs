@@ -23,19 +23,26 @@ fn the_staged_checkpoint_is_made_and_not_fetched() {
         signer.step_and_checkpoint("policy", &[old.bundle.clone(), noise(1, 1_000)].concat())
     };
     let scene = Scene::with(Some(START_MS + HOUR_MS), next);
-    for mut truck in [INSIDE, OUTSIDE].map(|draw| scene.unaware(draw)) {
-        meet(&mut [&mut scene.gateway(), &mut truck], 0.0, 20.0, |_| false);
-        let symbols = truck.node.counters().symbols_accepted;
-        assert!(runs(&truck, &scene.general) && holds(&truck, &scene.staged) && symbols < 30, "{symbols}");
+    for draw in [INSIDE, OUTSIDE] {
+        let mut line = wired(&scene, scene.unaware(draw));
+        let sent_bytes = line.run(20 * SECOND);
+        println!("FIG {sent_bytes}");
+        let [_, truck] = line.ends;
+        assert!(runs(&truck, &scene.general) && holds(&truck, &scene.staged) && sent_bytes < 10_000, "{sent_bytes}");
     }
 }
 
-fn metered(scene: &Scene, mut truck: Device) -> Line {
+fn wired(scene: &Scene, truck: Device) -> Line {
     let mut line = Line::new(&scene.signer, 1, wire(1_000_000, 256), 50_000);
-    truck.node.run_on_battery(truck.now);
     (line.ends[GATEWAY], line.ends[TRUCK]) = (scene.gateway(), truck);
-    line.meter(TRUCK, 5_000_000);
     line.meet();
+    line
+}
+
+fn metered(scene: &Scene, mut truck: Device) -> Line {
+    truck.node.run_on_battery(truck.now);
+    let mut line = wired(scene, truck);
+    line.meter(TRUCK, 5_000_000);
     line.run(600 * SECOND);
     line
 }
@@ -80,7 +87,7 @@ fn staged_payloads_give_their_room_to_any_other_update() {
 #[test]
 fn a_waiting_member_takes_room_from_relayed_classes_and_says_early_if_it_has_too_little() {
     for (storage_cap_bytes, disk_bytes, fits) in
-        [(900_000, None, true), (u64::MAX, Some(500_000), true), (450_000, None, false)]
+        [(900_000, None, true), (u64::MAX, Some(490_000), true), (450_000, None, false)]
     {
         let mut scene = rewrite();
         let config =
@@ -92,21 +99,37 @@ fn a_waiting_member_takes_room_from_relayed_classes_and_says_early_if_it_has_too
         let warning = format!("version {} needs", scene.staged.release.version);
         let is_warning = |event| matches!(event, Event::Trouble { message } if message.contains(&warning));
         assert_eq!(std::iter::from_fn(|| truck.node.poll_event()).any(is_warning), !fits);
+        assert!(holds(&truck, &scene.staged) || !fits);
         truck.pass(2 * HOUR);
         assert!(runs(&truck, if fits { &scene.staged } else { &scene.general }), "{storage_cap_bytes}");
     }
 }
 
 #[test]
-fn a_revocation_that_the_general_release_brings_does_not_wait_for_the_staged_bundle() {
+fn a_reserve_pays_for_the_general_release_that_brings_a_revocation_and_not_for_the_staged_one() {
     let mut scene = rewrite();
     let revoked = scene.signer.whole("policy", &noise(2, 50_000), true);
     let large = scene.signer.whole("policy", &noise(3, 400_000), false);
-    let (mut truck, symbols) = (scene.unaware(INSIDE), 50_000 / u64::from(revoked.payloads[0].0.symbol_size));
     [scene.general, scene.staged] = scene.signer.stage([&revoked, &large], "5%", None);
-    let mut gateway = scene.gateway();
-    fetch(&mut gateway, &mut truck, &scene.general, 0.0, 20.0);
-    let accepted = truck.node.counters().symbols_accepted;
-    assert!(accepted < symbols + 10, "{accepted} for {symbols}");
-    fetch(&mut gateway, &mut truck, &scene.staged, 0.0, 20.0);
+    let mut line = wired(&scene, scene.unaware(INSIDE));
+    line.spend(TRUCK, 10_000_000);
+    let sent_bytes = line.run(60 * SECOND);
+    println!("FIG {sent_bytes}");
+    assert!(runs(&line.ends[TRUCK], &scene.general) && sent_bytes < 100_000, "{sent_bytes}");
+}
+
+#[test]
+fn a_member_enters_a_rollout_only_if_it_has_the_room_to_leave_it() {
+    for (storage_cap_bytes, enters) in [(235_000, false), (320_000, true)] {
+        let mut scene = Scene::new(None);
+        let config = Config { storage_cap_bytes, draw: INSIDE.into(), ..Config::default() };
+        let mut truck = scene.newcomer(INSIDE).holding(&scene.old);
+        truck.config = config;
+        truck.restart();
+        meet(&mut [&mut scene.gateway(), &mut truck], 0.0, 20.0, |_| false);
+        assert!(runs(&truck, if enters { &scene.staged } else { &scene.general }), "{enters}");
+        assert_eq!(truck.status("policy").rollout.unwrap().note.is_none(), enters);
+        let revoked = extend(&mut scene.signer, &scene.general, 200, true);
+        fetch(&mut scene.gateway().holding(&revoked), &mut truck, &revoked, 0.0, 20.0);
+    }
 }

@@ -61,10 +61,12 @@ fn a_halt_and_a_second_try_need_no_payload() {
 fn a_superseded_rollout_that_brings_a_revocation_gives_only_its_general_bundle() {
     let mut scene = Scene::new(None);
     let revoked = scene.signer.whole("policy", &noise(2, 5_000), true);
-    let [general, staged] = scene.signer.stage([&revoked, &scene.staged], "100%", None);
+    let [general, staged] = scene.signer.stage([&revoked, &scene.staged], "100%", Some(START_MS + HOUR_MS));
     let (mut truck, later) = (scene.unaware(INSIDE), scene.signer.whole("policy", &noise(3, 5_000), false));
-    [&general, &later].iter().for_each(|published| truck.hear_statement(published.release.statement()));
-    truck = truck.holding(&staged).holding(&general);
+    truck = truck.holding(&staged);
+    truck.hear_statement(later.release.statement());
+    truck.pass(2 * HOUR);
+    truck = truck.holding(&general);
     assert_eq!(activations(&mut truck), [general.release.version]);
 }
 
