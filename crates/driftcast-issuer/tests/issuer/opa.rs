@@ -1,7 +1,7 @@
 //! Decisions that Open Policy Agent would get wrong on a device that skips versions.
 
 use driftcast_core::Bytes;
-use driftcast_core::statement::Release;
+use driftcast_core::statement::{Release, RolloutTerms};
 use driftcast_issuer::guard::opa::Refusal;
 use driftcast_issuer::{Change, Content, Decision, IssuerError, KEPT_VERSIONS};
 use flate2::{Compression, write::GzEncoder};
@@ -122,4 +122,17 @@ fn a_signed_class_is_retired_only_with_an_empty_bundle_that_removes_its_policy_a
         assert_eq!(carried(decide(&rig, Content::Bundle(empty.clone())).unwrap()), None);
         assert_eq!(carried(decide(&rig, Content::Nothing).unwrap()), Some(empty));
     }
+}
+
+#[test]
+fn a_staged_bundle_is_checked_like_any_other_and_counts_for_the_classs_kind() {
+    let rig = Rig::new(1);
+    let stage = |files| {
+        let terms = RolloutTerms { audience: "5%".parse().unwrap(), not_before: None };
+        rig.issuer.stage(&class("door"), bundle(files), terms, rig.tick())
+    };
+    stage(&[DATA, ROOTS, SIGNATURE]).unwrap();
+    assert!(matches!(stage(&[DATA]), Err(IssuerError::Opa(Refusal::RootsDropped(_)))));
+    assert_eq!(decide(&rig, Content::General), Err(Refusal::NoEmptyBundle(class("door"))));
+    assert_eq!(decide(&rig, Content::EmptyForOpa(bundle(&[NO_DATA, ROOTS, SIGNATURE]))).unwrap().rollout, None);
 }

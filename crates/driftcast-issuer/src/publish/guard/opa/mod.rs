@@ -37,8 +37,8 @@ pub enum Refusal {
     RootsDropped(ClassName),
     #[error(
         "{0} has had signed OPA bundles, and an OPA that verifies them unloads one only for another; run `opa build` \
-         with the signing key on a folder that has only the class's .manifest, if it has one, and pass the result as \
-         --empty-bundle"
+         with the signing key on a folder that has only the class's .manifest, if it has one, and pass the result to \
+         `driftcast issuer retire` as --empty-bundle"
     )]
     NoEmptyBundle(ClassName),
     #[error("the empty bundle {0}")]
