@@ -16,10 +16,10 @@ unless the other is intact. A device whose two directories both revert at each b
 
 The staged version is in no digest, so a gateway cannot see it. Only devices inside the stage say anything, so a 5% stage costs 95% of the fleet nothing.
 
-- To a gateway, such a device names the class among its gaps. A new field would make a gateway of 3f2bd40 refuse the whole keepalive. So two impossible
-  values of the rejected version mean "in the stage", and that gateway sees a device that has the general release.
+- To a gateway, such a device names the class among its gaps. A new field would lengthen the gaps of fleets without stages too. So two impossible
+  values of the rejected version mean "in the stage".
 - On a radio, a page of the inventory ends in two more numbers, with two bits for each class. 3f2bd40 skips them.
-- The counts are a second breakdown of the general release's devices, and not a release of their own. An earlier `fleet report` would have shown such a release as the
+- The counts are a second breakdown of the general release's devices, and not a release of their own. Such a release would be shown as the
   newest, with 95% of the fleet behind.
 
-A device of 3f2bd40 counts as outside the stage. A device names at most four gaps, so it is unknown in any further stages.
+A device of 3f2bd40 counts as unknown at a gateway, since it tells no gaps, and as outside the stage on a radio. A device names at most four gaps, so it is unknown in any further stages.

@@ -75,6 +75,8 @@ pub struct Work {
     pub busy: bool,
     /// The version that it was last busy with.
     pub building: Version,
+    /// Set if only the steps of rollouts have followed this version, and none of them changed the bundle.
+    pub unchanged_since: Option<Version>,
     /// Whether work on an in-between release has given way to a later one since the last activation. That happens only
     /// once, or in a storm of urgent releases none would ever be finished.
     pub has_given_way: bool,
@@ -458,6 +460,7 @@ impl Class {
         }
         let former = std::mem::replace(&mut self.bounds, vec![release.clone()]);
         former.into_iter().chain(self.displaced.take()).for_each(|former| self.note_displaced(&former));
+        self.note_unchanged(&release);
         self.active = Some(release);
     }
 }

@@ -114,6 +114,9 @@ pub struct ClassStatus {
     /// What the release of [`Self::version`] or [`Self::removed_version`] says for Open Policy Agent.
     #[serde(skip)]
     pub opa: Option<OpaClass>,
+    /// An earlier version with the active bundle, if only the steps of rollouts have followed it. A restart forgets it.
+    #[serde(skip)]
+    pub unchanged_since: Option<Version>,
     /// How far fetching a newer version has got.
     pub progress: Option<Progress>,
     /// What is wrong with the class, where the state does not say it all.
@@ -340,6 +343,7 @@ impl Sources<'_> {
             newest_version: (newest != Version::NONE).then_some(newest),
             missing_urgent_version: class.missing_urgent(),
             opa: class.active.iter().chain(&class.bounds).find_map(|release| release.opa.clone()),
+            unchanged_since: class.active.as_ref().and(class.work.unchanged_since),
             progress: target.map(|target| self.progress(class, target)),
             note,
             rollout: self.rollout_status(class, ages, now),

@@ -120,7 +120,7 @@ fn rollout(release: &ReleaseReport) -> Markup {
                     }
                 }
             }
-            p.muted { "Version " (staged.version.0) ". A truck whose program knows no stages counts as outside." }
+            p.muted { "Version " (staged.version.0) ". A truck whose program is too old to be asked counts as unknown, or as outside if it passes by." }
         }
     }
 }

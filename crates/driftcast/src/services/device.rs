@@ -27,11 +27,20 @@ pub struct Active {
     /// Tells a repaired or restored file from the one before, though their version is the same.
     pub file: String,
     pub opa: Option<OpaClass>,
+    /// See [`driftcast_core::node::ClassStatus::unchanged_since`].
+    pub unchanged_since: Option<Version>,
 }
 
 impl Active {
     pub(super) fn removed(version: Version, path: PathBuf) -> Self {
-        Self { version, sha256: None, bytes: 0, path, file: String::new(), opa: None }
+        Self { version, sha256: None, bytes: 0, path, file: String::new(), opa: None, unchanged_since: None }
+    }
+
+    /// Whether this is still the `file` of that earlier version, to which the steps of rollouts have only given a new number.
+    pub(super) fn only_renumbers(&self, version: Version, file: &str) -> bool {
+        // Each step touches the file, so only its inode stays.
+        self.unchanged_since.is_some_and(|since| (since..self.version).contains(&version))
+            && self.file.split(':').next() == file.split(':').next()
     }
 }
 
@@ -88,9 +97,10 @@ fn active_bundles(status: Status, known: &BTreeMap<ClassName, Active>, paths: &P
         let version = status.version.or(status.removed_version)?;
         let (sha256, bytes, path) = (status.sha256, status.bytes.unwrap_or_default(), paths.active(&class));
         let same = known.get(&class).filter(|active| active.version == version && active.sha256 == sha256).cloned();
+        let (opa, unchanged_since) = (status.opa, status.unchanged_since);
         let new = || match sha256 {
-            Some(_) => Active { version, sha256, bytes, file: identity(&path), path, opa: status.opa },
-            None => Active { opa: status.opa, ..Active::removed(version, path) },
+            Some(_) => Active { version, sha256, bytes, file: identity(&path), path, opa, unchanged_since },
+            None => Active { opa, unchanged_since, ..Active::removed(version, path) },
         };
         Some((class, same.unwrap_or_else(new)))
     });

@@ -88,6 +88,19 @@ impl Class {
         release.is_staged() && self.floor != Some(release.version)
     }
 
+    /// Sets [`Work::unchanged_since`](super::Work::unchanged_since) for the release that is about to replace the active one.
+    pub(super) fn note_unchanged(&mut self, next: &Release) {
+        let is_only_a_step = |active: &&Release| {
+            (active.sha256, active.retires) == (next.sha256, next.retires)
+                && active.rollout_terms().or(next.rollout_terms()).is_some()
+        };
+        self.work.unchanged_since = self
+            .active
+            .as_ref()
+            .filter(is_only_a_step)
+            .map(|active| self.work.unchanged_since.unwrap_or(active.version));
+    }
+
     /// Works out the [standing](Self::standing). Returns when time alone may change it.
     pub fn judge_rollout(&mut self, given: &Circumstances<'_>) -> Option<Uptime> {
         self.highest_heard = self.highest_heard.max(self.rumoured.unwrap_or_default());

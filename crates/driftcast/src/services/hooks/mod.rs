@@ -117,6 +117,14 @@ async fn follow(hook: Program, args: watch::Receiver<HookArgs>, device: Device) 
     let mut last = record::last(&device.data, &hook);
     loop {
         let active = changes.wait_for(|all| all.contains_key(class)).await.ok()?[class].clone();
+        // Otherwise each step of a 5% stage would reload a service on the whole fleet.
+        let still_stands = |last: &&mut HookRecord| {
+            last.state == HookState::Succeeded && active.only_renumbers(last.version, &last.file)
+        };
+        if let Some(last) = last.as_mut().filter(still_stands) {
+            (last.version, last.file) = (active.version, active.file.clone());
+            keep(&device, class, last);
+        }
         let mut record = HookRecord::following(last, &hook, active.version, &active.file);
         if record.state != HookState::Succeeded {
             let time_limit = args.borrow().hook_timeout;
@@ -134,8 +142,7 @@ async fn follow(hook: Program, args: watch::Receiver<HookArgs>, device: Device) 
 
 async fn attempt(hook: &Program, active: &Active, time_limit: Duration, device: &Device, record: &mut HookRecord) {
     let (class, data) = (&hook.class, &device.data);
-    let tell = |record: &HookRecord| device.handle.tell_of_hooks([(class.clone(), record.clone())]);
-    tell(record);
+    device.handle.tell_of_hooks([(class.clone(), record.clone())]);
     record::write(data, class, record);
     let run = async {
         let (input, mark) = turn::take(&record::lock_path(data, class)).await?;
@@ -157,8 +164,12 @@ async fn attempt(hook: &Program, active: &Active, time_limit: Duration, device: 
             record.failures = record.failures.saturating_add(1);
         }
     }
-    record::write(data, class, record);
-    tell(record);
+    keep(device, class, record);
+}
+
+fn keep(device: &Device, class: &ClassName, record: &HookRecord) {
+    record::write(&device.data, class, record);
+    device.handle.tell_of_hooks([(class.clone(), record.clone())]);
 }
 
 async fn log(class: ClassName, output: pipe::Receiver) {

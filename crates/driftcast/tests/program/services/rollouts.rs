@@ -144,6 +144,34 @@ fn a_reload_that_joins_a_group_gives_the_staged_bundle_to_the_hook_and_the_api()
 }
 
 #[test]
+fn a_hook_runs_only_for_the_steps_of_a_rollout_that_change_the_bundle() {
+    let rig = Rig::new();
+    let _daemon = rig.start(&["--group=pilot", "--hook=list=sh -c 'cat device/active/list >>hooked'"]);
+    let settles_on = |printed: String, runs: &str| {
+        let version = printed.parse::<Value>().unwrap()["version"].as_u64();
+        wait_until("the hook stands for the new version", || {
+            let status = rig.device.status();
+            let (class, hook) = (&status["classes"]["list"], &status["hooks"]["list"]);
+            class["version"].as_u64() >= version
+                && class["state"] == "current"
+                && (&hook["version"], &hook["state"]) == (&class["version"], &"succeeded".into())
+        });
+        assert_eq!(fs::read_to_string(rig.fleet.path("hooked")).unwrap(), runs);
+    };
+    let step = |verb, flags: &[&str]| {
+        succeeds(rig.fleet.issuer(verb).args(["list", "--json"]).args(flags).current_dir(rig.fleet.path("")))
+    };
+    ["a", "b", "c"].into_iter().for_each(|bundle| fs::write(rig.fleet.path(bundle), bundle).unwrap());
+    settles_on(step("publish", &["a"]), "a");
+    settles_on(step("publish", &["b", "--stage=group:north"]), "a");
+    settles_on(step("rollback", &[]), "a");
+    settles_on(step("publish", &["c", "--stage=group:pilot"]), "ac");
+    settles_on(step("promote", &["--stage=group:north"]), "ac");
+    settles_on(step("promote", &[]), "ac");
+    succeeds(rig.device.command("status").arg("--max-age=1h"));
+}
+
+#[test]
 #[ignore = "needs faketime"]
 fn a_truck_with_no_link_activates_on_the_date_across_a_restart_whatever_its_wall_clock_says() {
     let fleet = Fleet::new();
