@@ -21,6 +21,8 @@ from checker.machine import Site
 from checker.record import Event, Recorder, load
 from checker.remote import RemoteRun
 from checker.remote_claims import REMOTE_CLAIMS
+from checker.rollout_claims import ROLLOUT_CLAIMS
+from checker.rollouts import RemoteRolloutRun, RolloutRun
 from checker.run import Run
 
 REPOSITORY = Path(__file__).resolve().parent.parent
@@ -39,7 +41,7 @@ def judge(events: list[Event]) -> bool:
     print(f"junk: {history.of['junk'][0]['frames']} frames")
     print("settled:", ", ".join(f"{one['stage']} in {one['t1'] - one['t0']:.0f} s" for one in history.of["settled"]))
     holds = True
-    for claim in CLAIMS + REMOTE_CLAIMS * bool(history.of["remote"]):
+    for claim in CLAIMS + REMOTE_CLAIMS * bool(history.of["remote"]) + ROLLOUT_CLAIMS * bool(history.of["rollouts"]):
         found = list(claim(history))
         adoptions = history.of["adopted"] if claim is converges else []
         verdict = "BROKEN" if found else "OPEN  " if adoptions else "holds "
@@ -65,7 +67,8 @@ def play(options: argparse.Namespace) -> None:
     # Otherwise a busy thread keeps the air waiting for 5 ms at each frame.
     sys.setswitchinterval(0.0005)
     site = Site(options.program, options.inside, Recorder(options.inside / "record.jsonl"), options.earlier)
-    (RemoteRun if options.remote else Run)(site, options.seed, options.bucket).play(options.duration)
+    yard, road = (RolloutRun, RemoteRolloutRun) if options.rollouts else (Run, RemoteRun)
+    (road if options.remote else yard)(site, options.seed, options.bucket).play(options.duration)
 
 
 def main() -> int:
@@ -76,6 +79,7 @@ def main() -> int:
     parser.add_argument("--earlier", type=Path, help="an earlier release's binary, to start from and to run beside")
     parser.add_argument("--bucket", action="store_true", help="run two issuer machines that share SeaweedFS's S3 server")
     parser.add_argument("--remote", action="store_true", help="reach the trucks by gateways, mirrors and a slow beam")
+    parser.add_argument("--rollouts", action="store_true", help="stage, schedule, widen, promote and cancel releases too")
     parser.add_argument("--keep", action="store_true", help="keep the record, logs and disks of a run that passes too")
     parser.add_argument("--judge", type=Path, metavar="RECORD", help="check an earlier run's record.jsonl")
     parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)

@@ -22,6 +22,7 @@ from .office import (
     UNDECIDED,
     UNREVIEWED,
 )
+from .orders import EVERYONE, Orders, includes, is_misfit
 from .record import AIR, BUCKET, ISSUER, STANDBY, WITNESS, Event, group
 from .signs import RETRY_S, Signs
 
@@ -54,9 +55,10 @@ class History:
     def __init__(self, events: list[Event]) -> None:
         self.of = group(sorted(events, key=lambda event: event["t1"]), "kind")
         self.acked = [publish for publish in self.of["publish"] if publish["code"] == 0]
-        self.submitted = {(publish["cls"], publish["sha"]): publish for publish in self.of["publish"]}
+        self.submitted = {(publish["cls"], publish.get("offers", publish["sha"])): publish for publish in self.of["publish"]}
         self.releases = {(one["cls"], one["version"], one["sha"]): one for one in self.of["signed"]}
         self.knowledge = Knowledge(self.of)
+        self.orders = Orders(self.of, self.knowledge)
         self.doubts = Doubts(self.of, self.knowledge.has_bucket)
         self.bundles = group(self.of["signed"], "cls", "sha")
         self.damage = group(self.of["damage"], "node")
@@ -115,6 +117,8 @@ class History:
 
     def published_as(self, shown: Event) -> Iterator[Event]:
         """The publications whose bundles were signed with the version that an issuer's status shows."""
+        if order := self.orders.by_version.get((shown["cls"], shown["version"])):
+            return iter([order])
         logged = ((cls, version, sha) for log in self.of["log"] for cls, version, sha in log["entries"])
         shas = {sha for cls, version, sha in [*self.releases, *logged] if (cls, version) == (shown["cls"], shown["version"])}
         return (publish for sha in shas if (publish := self.submitted.get((shown["cls"], sha))))
@@ -132,7 +136,7 @@ class History:
         for device in self.of["device"]:
             for cls in device["classes"]:
                 last = reads[device["node"], cls] or [{"node": device["node"], "cls": cls, "via": via, "sha": None}]
-                yield last[-1], newest[cls]
+                yield last[-1], self.orders.due_at_end(device["node"], newest[cls])
 
 
 def only_signed_bytes(history: History) -> Faults:
@@ -153,6 +157,13 @@ def never_backward(history: History) -> Faults:
     def higher(a: Event, b: Event) -> Event:
         return a if min(history.versions(a)) >= min(history.versions(b)) else b
 
+    def has_drawn_out(first: Event, second: Event) -> bool:
+        """Whether a device that was in a stage by its draw alone has lost both disks, and now runs that stage's general release."""
+        stages = (history.orders.staged.get((second["cls"], version)) for version in history.versions(second))
+        left = (staged["terms"] for staged in stages if staged and staged["version"] in history.versions(first))
+        is_by_draw = any(not includes(terms, EVERYONE, history.orders.groups[second["node"]]) for terms in left)
+        return is_by_draw and history.suffered(second["node"], FORGET, first["t0"], second["t1"])
+
     # The daemon learns of an activation just after the file is in place, so its API may trail the file but not itself.
     for reads in group((read for read in history.reads if history.versions(read)), "node", "cls").values():
         reads.sort(key=lambda read: read["t1"])
@@ -163,7 +174,7 @@ def never_backward(history: History) -> Faults:
             for read in (read for read in reads if read["via"] in vias):
                 count = bisect_left(ends, read["t0"])
                 is_older = count and max(history.versions(read)) < min(history.versions(highest[count - 1]))
-                if is_older and not history.may_take_replay(highest[count - 1], read):
+                if is_older and not any(excuse(highest[count - 1], read) for excuse in (history.may_take_replay, has_drawn_out)):
                     yield ("an older version after a newer one", (highest[count - 1], read))
 
 
@@ -285,6 +296,17 @@ def honest_version(history: History) -> Faults:
             yield "the newest version known was never signed", read
 
 
+def issue_spans(history: History, publish: Event) -> list[tuple[float, float]]:
+    """The times by which a command may date its release."""
+    errors_s = history.knowledge.errors_during(publish["node"], publish["t0"], publish["t1"])
+    spans = [(publish["t0"] + error_s, publish["t1"] + error_s) for error_s in errors_s]
+    if BUCKET in history.knowledge.places(publish) and not history.is_earlier_build(publish):
+        # The bucket's clock is right, and can be read to within a second and a round trip.
+        latest = 2 * publish["t1"] - publish["t0"] + CLOCK_STEP_S
+        spans = [(min(first, publish["t0"]), min(last, latest)) for first, last in spans]
+    return spans
+
+
 def honest_age(history: History) -> Faults:
     def may_have_forgotten(node: str, since: float, by: float) -> bool:
         upgraded = min((one["t1"] for one in history.of["upgraded"] if one["node"] == node), default=math.inf)
@@ -313,16 +335,11 @@ def honest_age(history: History) -> Faults:
         or (history.is_earlier_build(one) and history.suffered(one["node"], (*LOSE_NOTES, "power_cut"), 0, one["t1"]))
     ]
     acked = group(history.acked, "cls")
-    for signed in history.of["signed"]:
-        if publish := history.submitted.get((signed["cls"], signed["sha"])):
-            errors_s = history.knowledge.errors_during(publish["node"], publish["t0"], publish["t1"])
-            spans = [(publish["t0"] + error_s, publish["t1"] + error_s) for error_s in errors_s]
-            if BUCKET in history.knowledge.places(publish) and not history.is_earlier_build(publish):
-                # The bucket's clock is right, and can be read to within a second and a round trip.
-                latest = 2 * publish["t1"] - publish["t0"] + CLOCK_STEP_S
-                spans = [(min(first, publish["t0"]), min(last, latest)) for first, last in spans]
-            if not any(first - TICK_S <= signed["issued"] <= last for first, last in spans):
-                yield ("the signed issue time is not when it was published", (publish, signed))
+    # A rollout signs one bundle in several decisions, so `signed_as_ordered` checks those dates.
+    for signed in (one for one in history.of["signed"] if one["cls"] not in history.orders.classes):
+        publish = history.submitted.get((signed["cls"], signed["sha"]))
+        if publish and not any(first - TICK_S <= signed["issued"] <= last for first, last in issue_spans(history, publish)):
+            yield ("the signed issue time is not when it was published", (publish, signed))
     for read in history.statuses:
         own, issuers = (history.wrong_clocks(nodes, read["t1"]) for nodes in ((read["node"],), ISSUERS))
         # An issuer whose clock is slow tells devices nothing that theirs do not.
@@ -376,7 +393,9 @@ def converges(history: History) -> Faults:
 
 def hooks_run(history: History) -> Faults:
     for run, newest in history.final("hook"):
-        if run.get("version") != newest["version"]:
+        # A rollout's step runs no hook on a device whose bundle stays.
+        is_renumbered = run["cls"] in history.orders.classes and run["sha"] in newest["shas"]
+        if run.get("version") != newest["version"] and not is_renumbered:
             yield "the last hook was not for the newest version", (newest, run)
     for runs in group((read for read in history.reads if read["via"] == "hook"), "node", "cls", "life").values():
         for first, second in pairwise(runs):
@@ -454,7 +473,7 @@ def no_version_signed_twice(history: History) -> Faults:
 
 def is_refused(publish: Event) -> bool:
     """Whether it surely committed nothing."""
-    return any(words in publish["error"] for words in (OVERTAKEN, UNREVIEWED, MAY_LACK, IN_DOUBT, NO_KEY))
+    return is_misfit(publish) or any(words in publish["error"] for words in (OVERTAKEN, UNREVIEWED, MAY_LACK, IN_DOUBT, NO_KEY))
 
 
 def publications_stand(history: History) -> Faults:
@@ -549,7 +568,7 @@ def publications_stand(history: History) -> Faults:
             and any(one["t0"] - CLOCK_STEP_S < publish["t1"] and publish["t0"] < one["t1"] for one in outages),
             NO_KEY: history.knowledge.has_bucket and any(re.search("rotat|revoke", fault["name"]) for fault in during),
         }
-        is_told_why = any(holds and words in publish["error"] for words, holds in causes.items())
+        is_told_why = any(holds and words in publish["error"] for words, holds in causes.items()) or history.orders.may_be_misfit(publish)
         own = [one["name"] for one in during if one["node"] == publish["node"]]
         cuts = (one for one in history.of["power-cut"] if one["node"] == publish["node"])
         is_cut = any(one["t0"] < publish["t1"] and publish["t0"] < one["t1"] for one in cuts)

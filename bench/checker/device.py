@@ -16,7 +16,8 @@ from typing import Any
 from .clock import DAY_S
 from .machine import STALE, Machine, Site
 from .office import STREAMS
-from .record import CACHE
+from .orders import EVERYONE
+from .record import CACHE, Event
 
 MAX_AGE_S = 30
 HOOK = """#!/bin/sh
@@ -37,6 +38,9 @@ class Device(Machine):
         self.later_options: list[str] = []
         # The stored releases that the record has, each with the life and the number of losses at which it was seen.
         self.noted: set[tuple[int, int, str]] = set()
+        # In a run with rollouts, the groups that it was given, and what status last said of its draw.
+        self.groups: list[str] | None = None
+        self.member: Event | None = None
         hook = site.folder / "hook.sh"
         if not hook.exists():
             hook.write_text(HOOK)
@@ -51,6 +55,14 @@ class Device(Machine):
     def upgrade(self) -> None:
         super().upgrade()
         self.arguments += self.later_options
+
+    def join_groups(self, groups: list[str]) -> None:
+        self.groups, options = groups, [f"--group={name}" for name in groups]
+        self.record.add("groups", node=self.name, groups=groups)
+        if self.program == self.site.earlier:
+            self.later_options += options
+        else:
+            self.arguments += options
 
     def waits_for_fast_clock(self, newest: dict[str, int]) -> bool:
         """Whether it knows the newest versions, and withholds them because it takes every heartbeat for over a day old."""
@@ -128,9 +140,15 @@ class Device(Machine):
             if cls in self.classes or shown["version"]:
                 fields = {name: shown[name] for name in ("state", "version", "age_s", "confirmed_age_s")}
                 fields["missing_urgent"] = shown.get("missing_urgent_version")
+                if shown.get("rollout"):
+                    fields["rollout"] = {name: shown["rollout"][name] for name in ("state", "version", "sha256", "not_before_unix_s")}
                 if is_called_fresh:
                     fields |= {"max_age_s": MAX_AGE_S, "daemon": status["daemon"], "is_earlier": self.program == self.site.earlier}
                 self.saw(via, cls, began, shown["sha256"], newest=shown["newest_version"], **fields)
+        if self.groups is not None and self.program != self.site.earlier:
+            first_share = round(float(status.get("first_stage", "100%").removesuffix("%")) * EVERYONE / 100)
+            self.member = {"t0": began, "node": self.name, "first_share": first_share, "groups": self.groups}
+            self.record.add("member", **self.member)
         checks = status["counters"]["signature_checks"]
         self.record.add("counters", began, node=self.name, signature_checks=checks)
         for link in status["transports"]:

@@ -1,9 +1,10 @@
 """Lies to add to a clean record, each with the claim that must catch it and the words of its complaint."""
 
-from collections.abc import Iterator
+import math
+from collections.abc import Callable, Iterator
 from itertools import combinations
 
-from . import claims, remote_claims
+from . import claims, remote_claims, rollout_claims
 from .claims import ISSUERS, Claim, History
 from .clock import DAY_S
 from .office import (
@@ -15,20 +16,23 @@ from .office import (
     UNDECIDED,
     UNREVIEWED,
 )
-from .record import AIR, BUCKET, CACHE, ISSUER, STANDBY, Event
+from .orders import EVERYONE, STAGED_STEP
+from .record import AIR, BUCKET, CACHE, ISSUER, STANDBY, WITNESS, Event
 
 NOBODYS, SOMEBODYS = "0" * 64, "1" * 64
 REFUSALS = (f"{UNREVIEWED} {{}}", f"{OVERTAKEN} committed first, as version {{}}")
-READINGS = ("read", "counters", "budget", "stored", "held")
+READINGS = ("read", "counters", "budget", "stored", "held", "member")
+
+
+def after_the_end(history: History) -> Callable[[int, Event], Event]:
+    last = max(events[-1]["t1"] for events in history.of.values() if events)
+    return lambda second, event: event | {"t0": last + second, "t1": last + second + 0.1}
 
 
 def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     """They come after the run's end, when every device has the newest version and no fault excuses anything."""
-    last = max(events[-1]["t1"] for events in history.of.values() if events)
-
-    def at(second: int, event: Event) -> Event:
-        return event | {"t0": last + second, "t1": last + second + 0.1}
-
+    at = after_the_end(history)
+    last = at(0, {})["t0"]
     (file, newest), (status, _), (body, _), (hook, _) = (
         next(history.final(via)) for via in ("active", "status", "api-bundle", "hook")
     )
@@ -124,7 +128,8 @@ def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     yield claims.hooks_run, "last hook", [at(1, newest | {"version": old["version"]})]
     yield claims.hooks_run, "out of order", [at(1, hook), at(2, hook | stale)]
     yield (claims.hooks_run, "before its bundle", [hook | {"file": old["sha"], "t0": 1, "t1": 2}])
-    yield (claims.storage_is_capped, "cap", [at(1, {"kind": "stored", "node": "sensor", "bytes": 2_000_001})])
+    cap_bytes = next(device["cap_bytes"] for device in history.of["device"] if device["node"] == "sensor")
+    yield (claims.storage_is_capped, "cap", [at(1, {"kind": "stored", "node": "sensor", "bytes": cap_bytes + 1})])
     budget = history.of["budget"][-1]
     refill = at(2, budget | {"left_bytes": budget["left_bytes"] + 100_000})
     full = {"kind": "data-full", "node": budget["node"], "has_budget": True}
@@ -199,6 +204,65 @@ def remote_lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     yield remote_claims.fountain_is_heard, "no symbols", [history.of["remote"][0] | {"listeners": ["new-c"]}]
 
 
+def rollout_lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
+    """They are about the stage and the schedule that a run ends with."""
+    at = after_the_end(history)
+    *_, staging, scheduling = history.orders.stagings.values()
+    widening = history.orders.promotions(staging, math.inf)[-1]
+    staged, scheduled = (history.orders.staged[order["cls"], order["version"]] for order in (widening, scheduling))
+    status = next(read for read, _ in history.final("status") if (read["node"], read["cls"]) == (WITNESS, scheduled["cls"]))
+    file = {"kind": "read", "via": "active", "node": "stranger", "cls": staged["cls"], "sha": staged["sha"]}
+    member = {"kind": "member", "node": "stranger", "first_share": staged["terms"]["share"] + 1, "groups": ["other"]}
+    stranger = [at(0, member | {"kind": kind}) for kind in ("groups", "upgraded", "member")]
+
+    def on(release: Event, **terms: object) -> Event:
+        return release | {"terms": release["terms"] | terms}
+
+    def plain(release: Event) -> Event:
+        return {key: value for key, value in release.items() if key != "terms"}
+
+    for wider in (on(staged, share=EVERYONE - 1), on(staged, groups=["other"]), plain(staged) | {"version": 1}):
+        yield rollout_claims.signed_as_ordered, "more devices", [wider]
+    for narrower in (on(staged, share=1), on(history.orders.staged[staging["cls"], staging["version"]], groups=[])):
+        yield rollout_claims.signed_as_ordered, "fewer devices", [narrower]
+    for undated in (on(scheduled, date=0), plain(scheduled) | {"version": 1}):
+        yield rollout_claims.signed_as_ordered, "without its date", [undated]
+    yield rollout_claims.signed_as_ordered, "no command", [staged | {"issued": 1}]
+    yield rollout_claims.signed_as_ordered, "does not stage", [widening | {"staged_sha": NOBODYS}]
+    one_disk = at(1, {"kind": "fault", "node": "stranger", "name": "wipe"})
+    yield rollout_claims.draws_are_kept, "drew again", [*stranger, one_disk, at(2, member | {"first_share": 1})]
+    yield rollout_claims.only_the_audience, "outside", [*stranger, one_disk, at(2, file)]
+    before_widening = {"t0": staging["t1"], "t1": staging["t1"]}
+    hasty = [one | before_widening | {"first_share": staged["terms"]["share"]} for one in [*stranger, file]]
+    yield rollout_claims.only_the_audience, "outside", [*hasty, hasty[1] | {"t0": 0}]
+    earlier_site = history.of["site"][0] | {"has_earlier": True, "t1": 0}
+    yield rollout_claims.only_the_audience, "earlier build", [earlier_site, stranger[0] | {"groups": staged["terms"]["groups"]}, at(1, file)]
+    early = file | {"cls": scheduled["cls"], "sha": scheduled["sha"]} | dict.fromkeys(("t0", "t1"), scheduled["terms"]["date"] - 0.001)
+    fast = at(1, {"kind": "clock", "node": "stranger", "error_s": 9 * DAY_S})
+    long_ago = [fast | {"node": ISSUER, "t0": 1, "t1": 1, "error_s": 0.002}, fast | {"node": ISSUER, "t0": 2, "t1": 2, "error_s": 0}]
+    for story in ([fast, one_disk], long_ago):
+        yield rollout_claims.never_early, "before its date", [*story, early]
+    yield rollout_claims.on_time_without_links, "not active", [history.of["vigil"][0] | {"sha": NOBODYS}]
+    yield rollout_claims.widening_drops_nobody, "went back", [at(0, file), one_disk, at(2, widening), at(3, file | {"sha": staging["sha"]})]
+    both_disks, pilot = one_disk | {"name": "wipe_all"}, stranger[0] | {"groups": staged["terms"]["groups"]}
+    for joined, fault, general in ((stranger[0], one_disk, widening), (pilot, both_disks, widening), (stranger[0], both_disks, staging)):
+        reads = [at(0, file | {"version": staged["version"]}), at(2, file | {"version": general["version"], "sha": general["sha"]})]
+        yield claims.never_backward, "older", [joined, fault, *reads]
+    hook = next(run for run, _ in history.final("hook") if run["cls"] == scheduled["cls"])
+    yield claims.hooks_run, "last hook", [at(1, hook | {"sha": scheduled["sha"], "version": scheduled["version"]})]
+    revocation = at(1, history.submitted[staging["cls"], staging["sha"]] | {"sha": NOBODYS, "version": staged["version"] + STAGED_STEP})
+    restored = at(2, {"kind": "damage", "node": revocation["node"], "cls": None, "sha": None})
+    yield rollout_claims.cancellations_are_final, "signed again", [revocation, restored, at(3, staged | {"version": 90 << 40})]
+    stale = {key: value for key, value in status.items() if key != "max_age_s"}
+    yield rollout_claims.outsiders_stay_fresh, "only for a rollout", [at(1, stale), at(1, stale | {"cls": DRILLED[0], "confirmed_age_s": 1})]
+    yield rollout_claims.status_shows_what_waits, "does not show", [at(1, status | {"rollout": None})]
+    yield rollout_claims.status_shows_what_waits, "no statement", [status | {"rollout": status["rollout"] | {"not_before_unix_s": 1}}]
+    yield rollout_claims.status_shows_what_waits, "disagrees", [status | {"rollout": status["rollout"] | {"state": "active"}}]
+    due = next(newest for read, newest in history.final("status") if (read["node"], read["cls"]) == (WITNESS, staged["cls"]))
+    other_side = {"node": WITNESS, "first_share": EVERYONE if due["version"] == staged["version"] else 1}
+    yield claims.converges, "not the newest", [at(1, member | other_side)]
+
+
 def complaints(claim: Claim, words: str, events: list[Event]) -> int:
     return sum(words in complaint for complaint, _ in claim(History(events)))
 
@@ -212,6 +276,7 @@ def uncaught(events: list[Event]) -> tuple[int, list[str]]:
     events = [event for event in events if event["kind"] not in READINGS or event["t1"] > end or event.get("via") == "hook"]
     history = History(events)
     told = [*lies(history), *(remote_lies(history) if history.of["remote"] else [])]
+    told += rollout_lies(history) if history.of["rollouts"] else []
     missed = [
         f"{claim.__name__}: {words}"
         for claim, words, added in told

@@ -48,7 +48,14 @@ KEYS = "keys"
 LISTS = {KEYS: Stream(3_000, 40, 6.0, 1.0, 0.0)} | {f"list-{n}": Stream(3_000, 400, 20.0, 0.1, 0.0) for n in range(8)}
 # A slow beam sends a fountain only if about this many small classes change.
 ZONES = {f"zone-{n}": Stream(200, 20, 120.0, 0.0, 0.0) for n in range(36)}
-EVERY_STREAM = STREAMS | LISTS | ZONES
+# Classes that have rollouts. Only a drill publishes the last.
+ROLLED = {
+    "staged": Stream(60_000, 2_000, 1.5, 0.0, 0.2),
+    "scheduled": Stream(2_000, 300, 4.0, 0.0, 0.2),
+    "staged-and-scheduled": Stream(2_000, 50, 3.0, 0.0, 0.1),
+    "cancelled": DRILL,
+}
+EVERY_STREAM = STREAMS | LISTS | ZONES | ROLLED
 
 
 def fresh(size_bytes: int, rng: random.Random) -> bytes:
@@ -117,18 +124,23 @@ class Office(Machine):
         return publish
 
     def submit(self, cls: str, bundle: bytes, file: Path, flags: list[str], variables: dict[str, str] | None = None) -> Event:
+        publish, _ = self.decide("publish", cls, [str(file), "--allow-shrink"], flags, variables)
+        return publish | {"sha": hashlib.sha256(bundle).hexdigest()}
+
+    def decide(self, verb: str, cls: str, arguments: list[str], flags: list[str], variables: dict[str, str] | None = None) -> tuple[Event, Event]:
+        """Returns what to record of the command, and its reply."""
         with self.in_use():
             began = time.time()
-            done = self.run("issuer", "publish", self.data, cls, file, "--json", "--allow-shrink", *flags, variables=variables)
+            done = self.run("issuer", verb, self.data, cls, *arguments, "--json", *flags, variables=variables)
         # A release that no neighbour took in time is said to be saved, so it is held to every promise of an acknowledged one.
         is_unsent = done.returncode == 1 and "is saved on this machine" in done.stderr
         done.returncode = 0 if is_unsent else done.returncode
         reply = json.loads(done.stdout) if done.returncode == 0 else {}
-        sent = {"t0": began, "t1": time.time(), "cls": cls, "sha": hashlib.sha256(bundle).hexdigest(), "flags": flags}
+        sent = {"t0": began, "t1": time.time(), "cls": cls, "flags": flags}
         error = done.stderr[-1000:] if done.returncode else ""
         answer = {"version": reply.get("version"), "replied_sha": reply.get("sha256"), "error": error}
         delivery = {"is_unsent": is_unsent, "is_warned": "nothing sends it" in done.stderr}
-        return sent | answer | delivery | {"code": done.returncode, "node": self.name}
+        return sent | answer | delivery | {"code": done.returncode, "node": self.name}, reply
 
     def note(self, publish: Event) -> None:
         self.record.add("publish", **publish)
@@ -188,7 +200,7 @@ class Office(Machine):
         began, file = time.time(), self.folder / "log.jsonl"
         self.must("issuer", "log", self.data, "--export", file)
         done = self.run("audit", file, "--trust", self.site.folder / "trust.json", "--json")
-        lines = [(one["class"], one["version"], one["sha256"], one["proof"]) for one in json.loads(done.stdout)["lines"]]
+        lines = [(one["class"], one["version"], one["sha256"], one["proof"]) for one in json.loads(done.stdout or "{}").get("lines", [])]
         self.record.add("audit", began, node=self.name, code=done.returncode, said=done.stderr[-1000:], lines=lines)
 
     def status(self) -> dict[str, Any]:

@@ -15,7 +15,7 @@ from .drills import BucketFaults, OfficeFaults
 from .faults import DeviceFaults, Faults
 from .machine import Machine, Site
 from .office import DRILLED, STREAMS, Office, Standby
-from .record import ISSUER, STANDBY, WITNESS
+from .record import ISSUER, STANDBY, WITNESS, Event
 
 ALL, SMALL = [*STREAMS, *DRILLED], list(STREAMS)[:2]
 # Each device's classes and storage cap in MB. A small cap leaves no room to relay every other class.
@@ -67,6 +67,7 @@ class Run:
             self.offices.append(Office(site, STANDBY, air.links[STANDBY], self.gate(STANDBY), self.offices[0]))
         self.standby = None if has_bucket else Standby(site, air.links[STANDBY])
         self.devices: list[Device] = []
+        self.late: list[Device] = []
         self.threads: list[threading.Thread] = []
 
     def lay_out(self) -> None:
@@ -122,11 +123,18 @@ class Run:
         while not stop.wait(rng.expovariate(1 / self.streams[cls].gap_s)):
             rng.choice(self.offices).publish(cls, rng)
 
-    def hurt(self, duration_s: float) -> None:
-        calm = threading.Event()
+    def load(self, calm: threading.Event) -> list[Callable[[], None]]:
         work: list[Callable[[], None]] = [partial(self.drizzle, calm, self.own_rng())]
         for cls, stream in self.streams.items():
             work += [partial(self.keep_publishing, cls, calm, self.own_rng()) for _ in range(stream.publishers)]
+        return work
+
+    def plan_issuer(self, issuer: OfficeFaults, duration_s: float) -> None:
+        issuer.plan_run(duration_s)
+
+    def hurt(self, duration_s: float) -> None:
+        calm = threading.Event()
+        work = self.load(calm)
         hurt = [device for device in self.devices if device.name not in UNHURT]
         dealers = [self.make_dealer(device, calm) for device in hurt]
         for dealer in dealers:
@@ -142,7 +150,7 @@ class Run:
         if self.site.earlier:
             # The faults of the earlier issuer are known, so it suffers none.
             issuer.plan(0, issuer.upgrade)
-        issuer.plan_run(duration_s)
+        self.plan_issuer(issuer, duration_s)
         threads, dealing = [self.spawn(one) for one in work], self.spawn(partial(issuer.deal, 2.5))
         time.sleep(duration_s)
         # The load goes on until the issuer has had all that was planned for it.
@@ -161,13 +169,21 @@ class Run:
                 office.publish_again(cls, self.rng)
         return {shown["class"]: shown["version"] for shown in self.offices[0].status()["classes"]}
 
+    def due(self, device: Device, newest: dict[str, int]) -> dict[str, int]:
+        """The versions that a device should run while the issuer has these."""
+        return newest
+
+    def hooked(self, device: Device, shown: Event) -> set[tuple[str, int]]:
+        """The classes and versions whose hooks have run. `shown` has the classes in the device's status."""
+        return {(run[3], int(run[4])) for run in device.hook_runs()}
+
     def settle(self, stage: str, devices: list[Device], ask: Callable[[], dict[str, int]]) -> dict[str, int]:
         """Waits for the versions that `ask` gives, and their hooks. The record decides whether they came."""
 
         def is_settled(device: Device, newest: dict[str, int]) -> bool:
             shown = device.read_status().get("classes", {})
-            hooked = {(run[3], int(run[4])) for run in device.hook_runs()}
-            return all(shown.get(c, {}).get("version") == newest[c] and (c, newest[c]) in hooked for c in device.classes)
+            due, hooked = self.due(device, newest), self.hooked(device, shown)
+            return all(shown.get(c, {}).get("version") == due[c] and (c, due[c]) in hooked for c in device.classes)
 
         began, newest = time.time(), ask()
         while time.time() < began + CONTACT_S:
@@ -179,6 +195,7 @@ class Run:
                 if device.waits_for_fast_clock(newest):
                     device.adopt()
             time.sleep(1)
+        self.late += waiting
         self.record.add("settled", began, stage=stage, late=[device.name for device in waiting])
         return newest
 

@@ -4,12 +4,13 @@ import time
 
 from check_vectors import RELEASE, Reader, h, uint
 
-from .record import AIR, Recorder
+from .orders import STAGED_STEP
+from .record import AIR, Event, Recorder
 
 HEAD, PIECE = 3, 4
 NONCE_BYTES, SIGNED_AT = 4, 70
 HAS_LINK = 8
-REPEATS, RESTATES = 1, 4
+REPEATS, RESTATES, ROLLOUT = 1, 4, 66
 
 
 def statement_parts(frame: bytes) -> list[tuple[int, bytes]]:
@@ -31,10 +32,30 @@ def fields_after_delivery(reader: Reader) -> dict[int, bytes]:
     return reader.fields()
 
 
+def releases_in(body: bytes, has_fields: bool) -> list[Event]:
+    reader = Reader(body)
+    version, back, name, early = reader.uint(), reader.option(reader.uint), reader.blob(), reader.signed()
+    _, sha256 = reader.uint(), reader.take(32)
+    issued, urgent = (version % (1 << 40) - early) / 100, 0 if back is None else version - back
+    general: Event = {"cls": name.decode(), "version": version, "sha": sha256.hex(), "issued": issued, "urgent": urgent}
+    extra = fields_after_delivery(reader) if has_fields else {}
+    for key, field in (("decision", REPEATS), ("restates", RESTATES)):
+        general[key] = Reader(extra[field]).uint() if field in extra else version
+    if ROLLOUT not in extra:
+        return [general]
+    reader = Reader(extra[ROLLOUT])
+    share, groups, date = reader.uint(), reader.items(reader.blob), reader.option(reader.uint)
+    terms = {"share": share, "groups": [group.decode() for group in groups], "date": (date or 0) / 100}
+    _, sha256 = reader.uint(), reader.take(32)
+    stepped = {key: general[key] + STAGED_STEP for key in ("version", "decision", "restates")}
+    return [general, general | stepped | {"sha": sha256.hex(), "terms": terms}]
+
+
 class Tap:
     def __init__(self) -> None:
         self.heads: dict[bytes, float] = {}
         self.pieces: dict[bytes, bytes] = {}
+        self.read: dict[bytes, list[Event]] = {}
         # When each device was first heard to send each head.
         self.relayed: dict[tuple[str, bytes], float] = {}
 
@@ -63,23 +84,22 @@ class Tap:
             body += reader.rest()
         return body, h(uint(len(pieces)) + b"".join(uint(len(piece)) + piece for piece in pieces)).hex()
 
+    def releases(self, head: bytes) -> list[Event]:
+        """None until a release's statement is whole, and two if it has a rollout."""
+        if head not in self.read and head[NONCE_BYTES] & 7 == RELEASE and (statement := self.statement(head)):
+            body, file = statement
+            # Format 1 has no fields.
+            self.read[head] = [one | {"body": h(body).hex(), "statement": file} for one in releases_in(body, head[NONCE_BYTES] >> 4 > 1)]
+        return self.read.get(head, [])
+
+    def staged_releases(self) -> list[Event]:
+        return [staged for head in list(self.heads) for staged in self.releases(head)[1:]]
+
     def write(self, record: Recorder) -> None:
         record.add("statements", count=len(self.heads))
-        files = {}
         for head, heard in self.heads.items():
-            if head[NONCE_BYTES] & 7 != RELEASE or not (statement := self.statement(head)):
-                continue
-            body, files[head] = statement
-            reader = Reader(body)
-            version, back, name, early = reader.uint(), reader.option(reader.uint), reader.blob(), reader.signed()
-            _, sha256 = reader.uint(), reader.take(32)
-            issued, urgent = (version % (1 << 40) - early) / 100, 0 if back is None else version - back
-            fields = {"cls": name.decode(), "version": version, "sha": sha256.hex(), "issued": issued, "urgent": urgent}
-            # Format 1 has no fields.
-            extra = fields_after_delivery(reader) if head[NONCE_BYTES] >> 4 > 1 else {}
-            for key, field in (("decision", REPEATS), ("restates", RESTATES)):
-                fields[key] = Reader(extra[field]).uint() if field in extra else version
-            record.add("signed", heard, t1=heard, body=h(body).hex(), statement=files[head], **fields)
+            for release in self.releases(head):
+                record.add("signed", heard, t1=heard, **release)
         for (node, head), heard in self.relayed.items():
-            if head in files:
-                record.add("held", heard, t1=heard, node=node, via=AIR, statement=files[head])
+            if head in self.read:
+                record.add("held", heard, t1=heard, node=node, via=AIR, statement=self.read[head][0]["statement"])
