@@ -20,15 +20,14 @@ fn a_unit_that_only_relays_the_class_brings_the_staged_bundle_to_the_audience() 
 #[test]
 fn the_staged_checkpoint_is_made_and_not_fetched() {
     let next = |signer: &mut Signer, old: &Published| {
-        signer.step_and_checkpoint("policy", &[old.bundle.clone(), noise(1, 1_000)].concat())
+        signer.step_and_checkpoint("policy", &[old.bundle.clone(), noise(1, 8_000)].concat())
     };
     let scene = Scene::with(Some(START_MS + HOUR_MS), next);
     for draw in [INSIDE, OUTSIDE] {
         let mut line = wired(&scene, scene.unaware(draw));
         let sent_bytes = line.run(20 * SECOND);
-        println!("FIG {sent_bytes}");
         let [_, truck] = line.ends;
-        assert!(runs(&truck, &scene.general) && holds(&truck, &scene.staged) && sent_bytes < 10_000, "{sent_bytes}");
+        assert!(runs(&truck, &scene.general) && holds(&truck, &scene.staged) && sent_bytes < 20_000, "{sent_bytes}");
     }
 }
 
@@ -108,14 +107,13 @@ fn a_waiting_member_takes_room_from_relayed_classes_and_says_early_if_it_has_too
 #[test]
 fn a_reserve_pays_for_the_general_release_that_brings_a_revocation_and_not_for_the_staged_one() {
     let mut scene = rewrite();
-    let revoked = scene.signer.whole("policy", &noise(2, 50_000), true);
-    let large = scene.signer.whole("policy", &noise(3, 400_000), false);
+    let revoked = scene.signer.whole("policy", &noise(2, 5_000), true);
+    let large = scene.signer.whole("policy", &noise(3, 50_000), false);
     [scene.general, scene.staged] = scene.signer.stage([&revoked, &large], "5%", None);
     let mut line = wired(&scene, scene.unaware(INSIDE));
     line.spend(TRUCK, 10_000_000);
     let sent_bytes = line.run(60 * SECOND);
-    println!("FIG {sent_bytes}");
-    assert!(runs(&line.ends[TRUCK], &scene.general) && sent_bytes < 100_000, "{sent_bytes}");
+    assert!(runs(&line.ends[TRUCK], &scene.general) && sent_bytes < 20_000, "{sent_bytes}");
 }
 
 #[test]
@@ -132,4 +130,17 @@ fn a_member_enters_a_rollout_only_if_it_has_the_room_to_leave_it() {
         let revoked = extend(&mut scene.signer, &scene.general, 200, true);
         fetch(&mut scene.gateway().holding(&revoked), &mut truck, &revoked, 0.0, 20.0);
     }
+}
+
+#[test]
+fn a_revocation_in_the_general_release_does_not_wait_for_a_smaller_staged_bundle_that_may_be_rejected() {
+    let mut scene = rewrite();
+    let [revoked, small] =
+        [(50_000, true), (30_000, false)].map(|(len, urgent)| scene.signer.whole("policy", &noise(2, len), urgent));
+    [scene.general, scene.staged] = scene.signer.stage([&revoked, &small], "5%", None);
+    let mut truck = scene.unaware(INSIDE);
+    truck.files().rejected = Some(scene.staged.release.version);
+    fetch(&mut scene.gateway(), &mut truck, &scene.general, 0.0, 20.0);
+    let fetched_bytes = truck.node.counters().symbols_accepted * u64::from(revoked.payloads[0].0.symbol_size);
+    assert!(fetched_bytes < 55_000, "{fetched_bytes}");
 }
