@@ -6,6 +6,7 @@ pub mod history;
 mod pairs;
 mod passes;
 mod plot;
+mod rollouts;
 
 use std::io::Write;
 use std::ops::Range;
@@ -34,13 +35,20 @@ pub struct Args {
     /// Draw only stories of many classes, budgets and short contacts, and one for every seed.
     #[arg(long, conflicts_with = "histories")]
     passes: bool,
+    /// Add staged and scheduled releases to each fleet or history.
+    #[arg(long, conflicts_with = "passes")]
+    rollouts: bool,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let (seeds, threads) = (args.seeds.range()?, args.seeds.threads()?);
-    let failure_of = if args.passes { failure_of_passes } else { first_failure };
+    let failure_of = match (args.passes, args.rollouts) {
+        (true, _) => failure_of_passes,
+        (_, true) => failure_of_rollouts,
+        _ => first_failure,
+    };
     let save = |seed, failure: &Failure| {
-        say(if args.passes { format!("seed {seed}: {failure}") } else { describe(seed, failure) });
+        say(if args.passes || args.rollouts { format!("seed {seed}: {failure}") } else { describe(seed, failure) });
         let Some(out) = &args.out else { return };
         let Some((plot, failure)) = failure_of(seed) else { return };
         let (plot, failure) = plot.shrink(failure);
@@ -49,6 +57,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             Err(error) => eprintln!("seed {seed}: {error:#}"),
         }
     };
+    let histories = if args.rollouts { rollout_histories } else { histories };
     let failures = match args.histories {
         true => histories(seeds, threads, &|seed, failure| say(format!("seed {seed}: {failure}"))),
         false => check_all(seeds, threads, &|seed| failure_of(seed).map(|(_, failure)| failure), &save),
@@ -73,6 +82,11 @@ fn failure_of_passes(seed: u64) -> Option<(Plot, Failure)> {
     plot.check().map(|failure| (plot, failure))
 }
 
+fn failure_of_rollouts(seed: u64) -> Option<(Plot, Failure)> {
+    let plot = rollouts::draw(seed);
+    plot.check().map(|failure| (plot, failure))
+}
+
 /// A failure, with the command that replays it.
 pub fn describe(seed: u64, failure: &Failure) -> String {
     format!("seed {seed}: {failure}\n  replay: driftcast-lab explore --seed {seed} --out failures")
@@ -88,9 +102,23 @@ pub fn passes(seeds: Range<u64>, threads: usize, found: &(dyn Fn(u64, &Failure) 
     check_all(seeds, threads, &|seed| failure_of_passes(seed).map(|(_, failure)| failure), found)
 }
 
+/// As [`explore`], for each seed's whole story with rollouts.
+pub fn rollouts(seeds: Range<u64>, threads: usize, found: &(dyn Fn(u64, &Failure) + Sync)) -> Vec<(u64, Failure)> {
+    check_all(seeds, threads, &|seed| failure_of_rollouts(seed).map(|(_, failure)| failure), found)
+}
+
 /// As [`explore`], for the [`history`] that each seed stands for. A failure names the steps that it needs.
 pub fn histories(seeds: Range<u64>, threads: usize, found: &(dyn Fn(u64, &Failure) + Sync)) -> Vec<(u64, Failure)> {
-    check_all(seeds, threads, &history::failure, found)
+    check_all(seeds, threads, &|seed| history::failure(history::draw(seed)), found)
+}
+
+/// As [`histories`], for each seed's history with rollouts.
+pub fn rollout_histories(
+    seeds: Range<u64>,
+    threads: usize,
+    found: &(dyn Fn(u64, &Failure) + Sync),
+) -> Vec<(u64, Failure)> {
+    check_all(seeds, threads, &|seed| history::failure(history::draw_rollouts(seed)), found)
 }
 
 fn check_all(

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use bytes::Bytes;
 
-use super::pairs;
+use super::{pairs, rollouts};
 use crate::record::{Event, EventKind};
 use crate::scenario::{Action, Row, Scenario, Spec};
 use crate::score::{self, Promise};
@@ -97,30 +97,38 @@ impl Plot {
             None if self.ending == Ending::Pairs => {
                 pairs::straggler(self, &scenario, &events)?.map(|detail| Failure { kind: "pair".into(), detail })
             }
-            None => self.straggler(&events).map(|detail| Failure { kind: "convergence".into(), detail }),
+            None => self.straggler(&scenario, &events)?.map(|detail| Failure { kind: "convergence".into(), detail }),
         })
     }
 
-    fn straggler(&self, events: &[Event]) -> Option<String> {
+    fn straggler(&self, scenario: &Scenario, events: &[Event]) -> Result<Option<String>> {
         let mut newest = BTreeMap::new();
         for event in events {
             let is_routine =
                 matches!(event.kind, EventKind::Published { bundle, .. } if !self.spec.bundles[bundle].urgent);
-            if let EventKind::Published { class, version, .. } | EventKind::Resigned { class, version, .. } =
-                &event.kind
+            if let EventKind::Published { class, version, .. }
+            | EventKind::Promoted { class, version, .. }
+            | EventKind::Resigned { class, version, .. } = &event.kind
                 && !(is_routine && self.ending == Ending::Revoked)
             {
                 newest.insert(class, *version.max(newest.get(class).unwrap_or(&0)));
             }
         }
-        let mut last = events.iter().filter(|event| event.t == self.spec.duration_s);
-        last.find_map(|Event { device, kind, .. }| {
-            let EventKind::Status { class, version, .. } = kind else { return None };
-            let (has, needs) = (version.as_ref(), newest.get(class));
-            let behind = if self.ending == Ending::Revoked { has < needs } else { has != needs };
-            (behind && self.must_converge.contains(device) && !self.may_wait(device))
-                .then(|| format!("{device} ends with {version:?} of {class}, not {:?}", newest.get(class)))
-        })
+        for Event { device, kind, .. } in events.iter().filter(|event| event.t == self.spec.duration_s) {
+            let EventKind::Status { class, version, .. } = kind else { continue };
+            let needs = match newest.get(class) {
+                Some(newest) => rollouts::endings(scenario, events, device, class, *newest)?,
+                None => Vec::new(),
+            };
+            let behind = match self.ending {
+                Ending::Revoked => version.as_ref() < needs.first(),
+                _ => version.map_or(!needs.is_empty(), |has| !needs.contains(&has)),
+            };
+            if behind && self.must_converge.contains(device) && !self.may_wait(device) {
+                return Ok(Some(format!("{device} ends with {version:?} of {class}, not {needs:?}")));
+            }
+        }
+        Ok(None)
     }
 
     /// Without a floor a device needs its own clock and the issuer's to tell a fresh statement from a replay. So it is

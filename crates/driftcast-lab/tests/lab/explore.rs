@@ -11,6 +11,12 @@ fn random_fleets_stay_safe_and_converge() {
 }
 
 #[test]
+fn random_fleets_with_rollouts_stay_safe_and_converge() {
+    let failures = driftcast_lab::explore::rollouts(0..60, 8, &|_, _| {});
+    assert!(failures.is_empty(), "explore --rollouts: {failures:?}");
+}
+
+#[test]
 fn every_truck_catches_up_under_every_fault_and_behaviour_at_once() {
     let story = everything_at_once(1).run();
     let scores = score::judge(&story.scenario, story.events().iter().cloned().map(Ok)).unwrap().scores;

@@ -1,8 +1,8 @@
 //! Clock faults, restores, rebuilds, copies of the issuer and overlapping publications, in any order.
 
-use driftcast_lab::explore::histories;
 use driftcast_lab::explore::history::Step::*;
 use driftcast_lab::explore::history::{DELEGATE, Level, Parts, Reach, Step, Who, check, draw};
+use driftcast_lab::explore::{Failure, histories, rollout_histories};
 
 const ISSUER: Who = Who::Site(0);
 const TRUCK: Who = Who::Device(0);
@@ -16,7 +16,15 @@ fn holds(steps: &[Step]) {
 
 #[test]
 fn random_histories_keep_the_promises() {
-    let failures = histories(0..300, 8, &|_, _| {});
+    assert_none(&histories(0..300, 8, &|_, _| {}));
+}
+
+#[test]
+fn random_histories_with_rollouts_keep_the_promises() {
+    assert_none(&rollout_histories(0..61, 8, &|_, _| {}));
+}
+
+fn assert_none(failures: &[(u64, Failure)]) {
     let report: Vec<_> = failures.iter().map(|(seed, failure)| format!("seed {seed}: {failure}")).collect();
     assert!(report.is_empty(), "{}", report.join("\n"));
 }

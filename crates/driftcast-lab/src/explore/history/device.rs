@@ -3,15 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use driftcast_core::node::{ClassState, Config};
+use driftcast_core::node::ClassState;
 use driftcast_core::statement::{Release, Trust};
 use driftcast_core::{Bytes, ClassName};
 use driftcast_issuer::ClassReport;
 use driftcast_store::{Access, Disk, Paths, Store};
 
 use super::machine::{Backup, Machine};
+use super::member::{Clocks, Member};
 use super::oracle::{Held, Oracle, Publication, require};
 use super::{DELEGATED_CLASS, Level, Parts};
+
+/// A device that has just met the issuer has a heartbeat that is younger than this.
+const FRESH_S: f64 = 90.0;
 
 /// What a device's data or floor holds.
 #[derive(Clone, Default)]
@@ -23,6 +27,7 @@ pub(super) struct Stored {
 
 pub(super) struct Device {
     pub machine: Machine<Stored>,
+    pub member: Member,
     name: String,
     trust: Trust,
     /// What it must not go back from.
@@ -54,6 +59,7 @@ impl Device {
         let (name, (had, since_ms)) = (format!("device {number}"), Default::default());
         let mut device = Self {
             machine,
+            member: Member::new(number),
             name,
             trust,
             had,
@@ -79,12 +85,14 @@ impl Device {
         if self.machine.contents.floor.is_makeshift {
             self.must_keep.clear();
         }
-        self.machine.start(true_ms, &paths(), &self.trust, Config::default())
+        self.member.note_restart(self.machine.has_hardware_clock);
+        self.machine.start(true_ms, &paths(), &self.trust, self.member.config.clone())
     }
 
     /// Puts back `parts` of a backup, or with none loses them.
     pub fn restore(&mut self, backup: Option<&Backup<Stored>>, parts: Parts, level: Level, true_ms: i64) -> Result<()> {
         self.machine.restore(backup, parts);
+        self.member.note_tampering();
         self.has_the_time &= parts == Parts::Floor || !self.has_erred;
         self.since_ms.clear();
         self.must_keep.clear();
@@ -110,6 +118,7 @@ impl Device {
     pub fn swap_card(&mut self, true_ms: i64) -> Result<()> {
         let uncovered = self.hidden_floor.replace(self.machine.back_up()?);
         self.machine.restore(uncovered.as_ref(), Parts::Floor);
+        self.member.note_tampering();
         uncovered.iter().for_each(|floor| self.machine.disk.set_identity(floor.identity));
         (self.is_card_out, self.is_floorless) = (!self.is_card_out, true);
         self.since_ms.clear();
@@ -142,12 +151,26 @@ impl Device {
     }
 
     /// It has what an issuer that has met it calls current or a suspected theft. Without its floor it may still be waiting.
-    pub fn check_agrees(&self, report: &ClassReport) -> Result<()> {
+    pub fn check_agrees(&self, report: &ClassReport, true_ms: i64, oracle: &Oracle) -> Result<()> {
+        let mut newest = self.machine.node().newest_releases();
+        let current = newest.find(|it| (&it.class, it.version) == (&report.class, report.version));
+        let due = current.map_or(report.version, |current| self.member.version_in(current, true_ms, oracle));
         let has = self.had.get(&report.class).map(|(version, _)| *version);
         let is_suspected = has.is_some() && has == report.suspected_theft;
-        require(self.is_floorless || has == Some(report.version) || is_suspected, "silent", || {
+        require(self.is_floorless || has == Some(due) || is_suspected, "silent", || {
             format!("{} has {has:?}, and no alarm says that it differs from {report:?}", self.name)
         })
+    }
+
+    /// It would pass `--max-age` in a class, having just met an issuer that has always been sound.
+    pub fn check_fresh(&self, class: &ClassName, true_ms: i64) -> Result<()> {
+        let status = self.machine.node().status(self.machine.now(true_ms)).classes.remove(class);
+        let is_fresh = status.as_ref().is_some_and(|status| {
+            let is_confirmed = status.confirmed_age_s.is_some_and(|age_s| age_s < FRESH_S);
+            status.missing_urgent_version.is_none()
+                && (status.state == ClassState::Retired || (status.state == ClassState::Current && is_confirmed))
+        });
+        require(is_fresh || self.is_floorless || self.has_erred, "stale", || format!("{} has {status:?}", self.name))
     }
 
     /// After the calm, it has each last publication, with its exact age, and freshly confirmed unless it is a delegate's.
@@ -158,14 +181,14 @@ impl Device {
             let is_settled = status.is_some_and(|status| {
                 status.state == ClassState::Current
                     && status.age_s == Some((true_ms - at_ms) as f64 / 1e3)
-                    && (status.confirmed_age_s < Some(90.0) || release.class.as_str() == DELEGATED_CLASS)
+                    && (status.confirmed_age_s < Some(FRESH_S) || release.class.as_str() == DELEGATED_CLASS)
             });
             let detail = || format!("{} ends with {status:?}, not {} {}", self.name, release.class, release.version);
             require(is_settled && self.shown(release).as_ref() == Some(bundle), "convergence", detail)
         })
     }
 
-    pub fn audit(&mut self, true_ms: i64, oracle: &Oracle) -> Result<()> {
+    pub fn audit(&mut self, true_ms: i64, is_issuer_sound: bool, oracle: &Oracle) -> Result<()> {
         let status = self.machine.node().status(self.machine.now(true_ms));
         let is_makeshift = self.machine.contents.floor.is_makeshift;
         // With any other floor, a device may show only what its next start would find.
@@ -182,6 +205,7 @@ impl Device {
             })?;
             let Some(active) = active else { continue };
             let held = (active.version, oracle.check_content(&name, active, self.shown(active))?);
+            self.member.check_shown(&name, active, held.1, true_ms, oracle)?;
             if let Some(had) = self.had.insert(class.clone(), held) {
                 oracle.check_move(&name, had, held, active)?;
                 if was_shown.contains(class) && oracle.must_report(had, held) {
@@ -200,6 +224,8 @@ impl Device {
                 oracle.check_ages(&name, status, held.1, since_ms, true_ms)?;
             }
         }
-        Ok(())
+        let are_sound = is_issuer_sound && !self.has_erred;
+        let clocks = Clocks { true_ms, is_synchronised: self.machine.is_synchronised, are_sound };
+        self.member.check_waits(&self.name, self.machine.node(), &status, clocks, oracle)
     }
 }

@@ -7,7 +7,7 @@ use anyhow::Result;
 use driftcast_core::node::{Config, Node};
 use driftcast_core::parcel::Parcel;
 use driftcast_core::statement::Trust;
-use driftcast_core::{Now, Uptime};
+use driftcast_core::{Boot, Now, Uptime};
 use driftcast_store::{Disk, FakeDisk, Paths, Snapshot, Store, settle};
 
 use super::Parts;
@@ -25,6 +25,7 @@ pub(super) struct Machine<T> {
     dirs: [PathBuf; 2],
     pub clock_error_ms: i64,
     pub is_synchronised: bool,
+    pub has_hardware_clock: bool,
     pub contents: Contents<T>,
     pub backup: Option<Backup<T>>,
     running: Option<(Node, Store)>,
@@ -47,6 +48,7 @@ impl<T: Clone + Default> Machine<T> {
             dirs,
             clock_error_ms: 0,
             is_synchronised: false,
+            has_hardware_clock: false,
             contents,
             backup: None,
             running: None,
@@ -61,7 +63,11 @@ impl<T: Clone + Default> Machine<T> {
 
     pub fn start(&mut self, true_ms: i64, paths: &Paths, trust: &Trust, config: Config) -> Result<()> {
         self.booted_ms = true_ms;
-        let (store, recovered) = Store::open(Arc::new(self.disk.clone()), paths, trust, config.storage_cap_bytes)?;
+        let (store, mut recovered) = Store::open(Arc::new(self.disk.clone()), paths, trust, config.storage_cap_bytes)?;
+        if self.has_hardware_clock {
+            recovered.boot =
+                Boot { id: Some(true_ms as u64), has_hardware_clock: true, hardware_lead_ms: -self.clock_error_ms };
+        }
         self.running = Some((Node::restore(config, recovered, 0, self.now(true_ms)), store));
         self.work(true_ms);
         Ok(())
@@ -90,6 +96,11 @@ impl<T: Clone + Default> Machine<T> {
         let now = self.now(true_ms);
         self.running.iter_mut().for_each(|(node, _)| drop(node.import(now, parcel.clone())));
         self.work(true_ms);
+    }
+
+    pub fn join_groups(&mut self, true_ms: i64, config: &Config) {
+        let now = self.now(true_ms);
+        self.running.iter_mut().for_each(|(node, _)| node.join_groups(now, config.groups.clone()));
     }
 
     pub fn export(&self) -> Result<Parcel> {

@@ -1,5 +1,5 @@
 //! Histories of a small fleet: clock faults, restores, rebuilds, copies of the issuer, outages, overlapping publications,
-//! a delegate and a thief.
+//! a delegate, a thief and rollouts.
 //!
 //! This is model-based testing. Each step is drawn without regard to the others, so no combination is left out. The real
 //! issuer, store and node carry it out, and an `oracle` that knows the true time and order judges them. Machines meet by
@@ -8,8 +8,10 @@
 mod bucket;
 mod device;
 mod machine;
+mod member;
 mod oracle;
 mod records;
+mod rollouts;
 mod signatures;
 mod site;
 mod world;
@@ -33,6 +35,7 @@ pub const DELEGATE: usize = SITES;
 const DELEGATED_CLASS: &str = "badges";
 /// The site of a thief, who has the online keys and writes to the bucket.
 pub const THIEF: usize = SITES + 1;
+const GROUP: &str = "depot";
 const SECOND_MS: i64 = 1000;
 const DAY_MS: i64 = 86_400 * SECOND_MS;
 
@@ -53,6 +56,32 @@ pub enum Step {
         site: usize,
         class: usize,
     },
+    /// Publishes new bytes for an audience, from the date that is `in_ms` ahead of the site's clock.
+    Stage {
+        site: usize,
+        class: usize,
+        to: &'static str,
+        in_ms: Option<i64>,
+    },
+    Promote {
+        site: usize,
+        class: usize,
+        to: &'static str,
+    },
+    Halt {
+        site: usize,
+        class: usize,
+        urgent: bool,
+    },
+    /// Puts a running device in the one group, or takes it out.
+    Join {
+        device: usize,
+        is_in_group: bool,
+    },
+    /// Restarts a device with a hardware clock, which stays right when the wall clock is set.
+    FitClock(usize),
+    /// A contact from the first to the second that is too short for any payload.
+    Tell(Who, Who),
     /// Starts a slow publication, which commits at the site's next [`Step::Finish`].
     Begin {
         site: usize,
@@ -140,9 +169,23 @@ pub enum Level {
 
 /// The steps that a seed stands for.
 pub fn draw(seed: u64) -> Vec<Step> {
+    draw_among(seed, u16::MAX)
+}
+
+/// The seed's story with rollouts. Most have fewer kinds of fault, since an issuer in doubt refuses to stage anything.
+pub fn draw_rollouts(seed: u64) -> Vec<Step> {
+    let mut rng = Rng::with_seed(!seed);
+    let mut steps = draw_among(seed, (0..rng.u8(..4)).fold(u16::MAX, |kinds, _| kinds & rng.u16(..)));
+    let mut rest = steps.split_off(1);
+    (0..3).for_each(|_| scatter(&mut rest, rollout, &mut rng));
+    [steps, rest].concat()
+}
+
+/// `kinds` has a bit for each kind of fault that may be drawn.
+fn draw_among(seed: u64, kinds: u16) -> Vec<Step> {
     let mut rng = Rng::with_seed(seed);
     // Swarm testing: a history that leaves some kinds of fault out goes deeper into the others, with fewer excuses.
-    let faults: Vec<u8> = (0..10).filter(|_| rng.bool()).collect();
+    let faults: Vec<u8> = (0..10).filter(|kind| rng.bool() && kinds >> kind & 1 == 1).collect();
     let is_shared = faults.iter().any(|kind| *kind >= 8);
     let draw_step = |_| match faults.get(rng.usize(..faults.len() * 3 + 1)) {
         Some(kind) => fault(*kind, &mut rng),
@@ -190,6 +233,27 @@ fn delegated(rng: &mut Rng) -> Step {
         4 => Step::Retire { site, class },
         5 => Step::PowerCut(Who::Site(site)),
         _ => Step::Meet(Who::Site(site), who(rng)),
+    }
+}
+
+fn rollout(rng: &mut Rng) -> Step {
+    let (site, class) = match rng.u8(..10) {
+        0 => (DELEGATE, CLASSES.len()),
+        1 => (THIEF, 0),
+        _ => (site(rng), usize::from(rng.u8(..5) == 0)),
+    };
+    let (to, device) = (pick(rng, &["5%", "50%", "group:depot", "100%"]), rng.usize(..DEVICES));
+    let in_ms = pick(rng, &[9 * SECOND_MS, 31 * SECOND_MS, 100 * SECOND_MS, DAY_MS]);
+    match rng.u8(..24) {
+        0..5 => Step::Stage { site, class, to, in_ms: (to == "100%" || rng.bool()).then_some(in_ms) },
+        5..9 => Step::Promote { site, class, to },
+        9..11 => Step::Halt { site, class, urgent: rng.bool() },
+        11..13 => Step::Join { device, is_in_group: rng.u8(..3) > 0 },
+        13 => pick(rng, &[Step::FitClock(device), Step::Synchronise(Who::Device(device))]),
+        14 => Step::PowerCut(Who::Device(device)),
+        15..17 => Step::Tell(Who::Site(site), Who::Device(device)),
+        17 => Step::Tell(who(rng), who(rng)),
+        _ => Step::Meet(Who::Site(site), Who::Device(device)),
     }
 }
 
@@ -264,18 +328,19 @@ pub fn check(steps: &[Step]) -> Option<Failure> {
     }
 }
 
-/// The seed's failure, if it has one, with only the steps that it needs.
-pub fn failure(seed: u64) -> Option<Failure> {
-    let mut steps = draw(seed);
+/// A history's failure, if it has one, with only the steps that it needs.
+pub fn failure(mut steps: Vec<Step>) -> Option<Failure> {
     let mut failure = check(&steps)?;
-    let mut count = usize::MAX;
-    while std::mem::replace(&mut count, steps.len()) > steps.len() {
-        for place in (0..steps.len()).rev() {
-            let fewer = [&steps[..place], &steps[place + 1..]].concat();
+    let mut span = steps.len() / 2;
+    while span > 0 {
+        let count = steps.len();
+        for start in (0..count).step_by(span).rev() {
+            let fewer = [&steps[..start], steps.get(start + span..).unwrap_or_default()].concat();
             if let Some(found) = check(&fewer).filter(|found| found.kind == failure.kind) {
                 (steps, failure) = (fewer, found);
             }
         }
+        span = (span / 2).max(usize::from(steps.len() < count));
     }
     Some(Failure { detail: format!("{}, after {steps:?}", failure.detail), ..failure })
 }

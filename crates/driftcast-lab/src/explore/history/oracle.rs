@@ -12,6 +12,7 @@ use driftcast_core::{Bytes, ClassName, Version, sha256};
 
 use super::super::Failure;
 use super::records::Records;
+use super::rollouts::bundles_of;
 
 /// Publications, by their place in the true order.
 pub(super) type Known = BTreeSet<usize>;
@@ -19,10 +20,11 @@ pub(super) type Known = BTreeSet<usize>;
 pub(super) type Held = BTreeMap<ClassName, (Version, usize)>;
 
 /// Dates are in hundredths of a second, and clocks that are both right may differ by a second.
-const SLACK_MS: i64 = 1100;
+pub(super) const SLACK_MS: i64 = 1100;
 
 /// A publication that the issuer acknowledged.
 pub(super) struct Publication {
+    /// The general release, if it has a rollout.
     pub release: Release,
     pub bundle: Bytes,
     pub at_ms: i64,
@@ -51,6 +53,10 @@ pub(super) struct Oracle {
     pub overrulings: BTreeSet<u32>,
     /// The thief's publications.
     pub forged: Known,
+    /// Every bundle that was offered to an issuer, by its hash.
+    pub bundles: BTreeMap<[u8; 32], Bytes>,
+    /// The most that any signer's clock has been ahead, and so the most by which a schedule may be early.
+    pub most_lead_ms: i64,
 }
 
 pub(super) fn require(holds: bool, kind: &str, detail: impl FnOnce() -> String) -> Result<()> {
@@ -72,7 +78,8 @@ impl Oracle {
             known.map(|it| (it, &self.publications[*it]))
         {
             outranks.extend(before.iter().chain([place]));
-            require(release.may_follow(earlier), "acknowledged", || {
+            let mut floors = [earlier].into_iter().chain(earlier.staged());
+            require(floors.all(|floor| release.may_follow(floor)), "acknowledged", || {
                 format!("{} {} was acknowledged, but loses to {}", release.class, release.version, earlier.version)
             })?;
         }
@@ -90,7 +97,19 @@ impl Oracle {
     pub fn identify(&self, release: &Release) -> Option<usize> {
         let first_version = |release: &Release| release.lineage.restates.map_or(release.decision(), |(first, _)| first);
         let key = |release: &Release| (release.class.clone(), first_version(release), release.sha256);
-        self.publications.iter().position(|publication| key(&publication.release) == key(release))
+        let general = release.general();
+        let alike = self.publications.iter().enumerate().filter(|(_, it)| key(&it.release) == key(&general));
+        // The decisions of a rollout share a general bundle, so a restored issuer may give two of them one key.
+        alike.min_by_key(|(_, it)| it.release.issued != general.issued).map(|(place, _)| place)
+    }
+
+    /// Whether a release of its class has a higher version.
+    pub fn has_signed_above(&self, release: &Release) -> bool {
+        self.all_signed().any(|it| it.class == release.class && it.version > release.version)
+    }
+
+    fn all_signed(&self) -> impl Iterator<Item = &Release> {
+        self.publications.iter().map(|publication| &publication.release).chain(&self.signed)
     }
 
     /// Whether a publication of the class has made this version urgent.
@@ -100,9 +119,8 @@ impl Oracle {
 
     /// Whether this version was signed, and an issuer with these records did not publish it.
     pub fn is_strange(&self, class: &ClassName, version: Version, records: &Records) -> bool {
-        let signed = self.publications.iter().map(|publication| &publication.release).chain(&self.signed);
         let bundles: BTreeSet<_> =
-            signed.filter(|it| (&it.class, it.version) == (class, version)).map(|it| it.sha256).collect();
+            self.all_signed().filter(|it| (&it.class, it.version) == (class, version)).map(|it| it.sha256).collect();
         bundles.len() > usize::from(records.logged.contains(&(class.clone(), version)))
     }
 
@@ -133,9 +151,9 @@ impl Oracle {
 
     /// Checks a heartbeat of an issuer that has these publications in its records.
     pub fn confirm(&mut self, heartbeat: &Heartbeat, known: &Known, at_ms: i64) -> Result<()> {
-        let signed = self.publications.iter().map(|publication| &publication.release).chain(&self.signed);
         let is_listed = |it: &&Release| heartbeat.listing(it.class.id()).is_some_and(|listing| listing.names(it));
-        for place in signed.filter(is_listed).filter_map(|release| self.identify(release)).collect::<Known>() {
+        for place in self.all_signed().filter(is_listed).filter_map(|release| self.identify(release)).collect::<Known>()
+        {
             let is_superseded = self.is_superseded(place, known);
             let Publication { release, confirmed_ms, .. } = &mut self.publications[place];
             require(!is_superseded, "confirmed", || {
@@ -153,6 +171,9 @@ impl Oracle {
     pub fn check_content(&self, name: &str, release: &Release, shown: Option<Bytes>) -> Result<usize> {
         let place = self
             .identify(release)
+            .filter(|place| {
+                release.retires || bundles_of(&self.publications[*place].release).any(|it| it == release.sha256)
+            })
             .filter(|_| shown.map(|bytes| sha256(&bytes)) == (!release.retires).then_some(release.sha256));
         require(place.is_some(), "integrity", || format!("{name} shows other bytes than were published"))?;
         Ok(place.unwrap_or_default())

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::Result;
-use driftcast_core::statement::{Release, TrustFile};
-use driftcast_core::{Bytes, ClassName, MIN_MTU, Timestamp};
+use driftcast_core::statement::{Audience, Release, TrustFile};
+use driftcast_core::{Bytes, ClassName, MIN_MTU, Timestamp, sha256};
 use driftcast_issuer::keys::{self, Key};
 use driftcast_issuer::{
     Content, Decision, Entropy, Feed, Heard, Issuer, IssuerError, Joining, Paths, Record, Setup, Start, relay_config,
@@ -255,12 +255,23 @@ impl Site {
         let is_news =
             |place: &usize| oracle.publications[*place].release.class == class && !oracle.is_seen(*place, &seen);
         let is_overtaken = self.records().known.iter().any(is_news);
-        let is_acknowledged = self.decide(start, (bundle, false), true_ms, oracle)?;
+        let is_acknowledged = self.decide(start, (Content::Bundle(bundle), false), true_ms, oracle)?;
         require(!is_acknowledged || !is_overtaken, "overtaken", || "a slow publication undid a later one".into())
     }
 
     /// An empty bundle retires the class.
-    pub fn publish(&mut self, class: &ClassName, what: (Bytes, bool), true_ms: i64, oracle: &mut Oracle) -> Result<()> {
+    pub fn publish(
+        &mut self,
+        class: &ClassName,
+        (bundle, urgent): (Bytes, bool),
+        true_ms: i64,
+        oracle: &mut Oracle,
+    ) -> Result<()> {
+        let content = if bundle.is_empty() { Content::Nothing } else { Content::Bundle(bundle) };
+        self.order(class, (content, urgent), true_ms, oracle)
+    }
+
+    pub fn order(&mut self, class: &ClassName, what: (Content, bool), true_ms: i64, oracle: &mut Oracle) -> Result<()> {
         let start = unless_refused(self.issuer().begin(class))?;
         start.map_or(Ok(()), |start| self.decide(start, what, true_ms, oracle).map(drop))
     }
@@ -269,11 +280,14 @@ impl Site {
     fn decide(
         &mut self,
         start: Start,
-        (bundle, urgent): (Bytes, bool),
+        (content, urgent): (Content, bool),
         true_ms: i64,
         oracle: &mut Oracle,
     ) -> Result<bool> {
-        let content = if bundle.is_empty() { Content::Nothing } else { Content::Bundle(bundle.clone()) };
+        if let Content::Bundle(bundle) | Content::Staged(bundle, _) = &content {
+            oracle.bundles.insert(sha256(bundle), bundle.clone());
+        }
+        let is_plain = matches!(content, Content::Bundle(_) | Content::Nothing);
         let decision = Decision { content, urgent, now: self.date(true_ms) };
         let records = self.records();
         let outcome = match self.issuer().decide(start, &decision, &|_| ()) {
@@ -288,10 +302,41 @@ impl Site {
                 None
             }
             Err(IssuerError::Apart) if !urgent && !self.is_shared() && self.port.bucket.is_in_use() => None,
+            Err(IssuerError::Rollout(..)) if !is_plain => None,
             outcome => unless_refused(outcome)?,
         };
         let Some(made) = outcome else { return Ok(false) };
-        let class = made.release.class.clone();
+        // A decision that changes nothing is answered with the release that stands.
+        let is_new = made.is_new;
+        is_new.then(|| self.note_decision(&decision, made.release, &records, true_ms, oracle)).transpose()?;
+        Ok(is_new)
+    }
+
+    /// Signs what the daemon would when a schedule's date has come.
+    pub fn sign_due(&mut self, true_ms: i64, oracle: &mut Oracle) -> Result<()> {
+        if !oracle.has_schedules() {
+            return Ok(());
+        }
+        let decision =
+            Decision { content: Content::Promotion(Audience::EVERYONE), urgent: false, now: self.date(true_ms) };
+        let (records, due) = (self.records(), unless_refused(self.issuer().sign_due(decision.now))?);
+        let published = due.unwrap_or_default().published;
+        for made in &published {
+            self.note_decision(&decision, made.release.clone(), &records, true_ms, oracle)?;
+        }
+        if published.is_empty() { Ok(()) } else { self.confer(true_ms, oracle) }
+    }
+
+    fn note_decision(
+        &mut self,
+        decision: &Decision,
+        release: Release,
+        records: &Records,
+        true_ms: i64,
+        oracle: &mut Oracle,
+    ) -> Result<()> {
+        let (class, urgent) = (release.class.clone(), decision.urgent);
+        oracle.check_rollout(&decision.content, &release, &records.known, decision.now)?;
         require(urgent || !self.is_unsure(class.as_str()), "unheard", || {
             format!("an issuer that had forgotten takes a routine publication of {class}")
         })?;
@@ -301,8 +346,8 @@ impl Site {
                 kept.unsure.remove(class.as_str());
             });
         }
-        self.note_publication(made.release, bundle, true_ms, oracle)?;
-        Ok(true)
+        let bundle = oracle.bundles.get(&release.sha256).cloned().unwrap_or_default();
+        self.note_publication(release, bundle, true_ms, oracle).map(drop)
     }
 
     fn note_publication(&mut self, release: Release, bundle: Bytes, at_ms: i64, oracle: &mut Oracle) -> Result<usize> {

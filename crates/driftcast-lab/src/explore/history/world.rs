@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use driftcast_core::parcel::Parcel;
-use driftcast_core::statement::{ReleaseKey, TrustFile};
+use driftcast_core::statement::{ReleaseKey, RolloutTerms, TrustFile};
 use driftcast_core::{Bytes, ClassName};
-use driftcast_issuer::{Change, Conflict, Contender, EpochNote, Revocation, Standing, keys};
+use driftcast_issuer::{Change, ClassReport, Conflict, Contender, Content, EpochNote, Revocation, Standing, keys};
 use driftcast_store::FakeDisk;
 use fastrand::Rng;
 
@@ -89,6 +89,7 @@ impl World {
             Step::Meet(one, other) => {
                 (0..2).try_for_each(|_| self.give(one, other).and_then(|()| self.give(other, one)))?
             }
+            Step::Tell(from, to) => self.receive(to, Parcel { payloads: Vec::new(), ..self.export(from)? })?,
             Step::Replay { to, parcel } => {
                 let parcel = self.passed_on.get(parcel % self.passed_on.len().max(1)).cloned();
                 self.receive(to, parcel.unwrap_or_default())?;
@@ -99,6 +100,8 @@ impl World {
             | Step::BackUp(Who::Device(number))
             | Step::Restore(Who::Device(number), ..)
             | Step::SwapCard(Who::Device(number))
+            | Step::Join { device: number, .. }
+            | Step::FitClock(number)
             | Step::Lose(Who::Device(number), _) => self.befall_device(number, step)?,
             Step::LoseNote => (self.offline, self.noted_epoch) = (FakeDisk::new(0), 1),
             Step::Share if !std::mem::replace(&mut self.has_shared, true) => {
@@ -136,6 +139,9 @@ impl World {
             | Step::Rebuild { site: number, .. }
             | Step::Publish { site: number, .. }
             | Step::Retire { site: number, .. }
+            | Step::Stage { site: number, .. }
+            | Step::Promote { site: number, .. }
+            | Step::Halt { site: number, .. }
             | Step::Begin { site: number, .. }
             | Step::Finish { site: number }
             | Step::Revoke { site: number, .. }
@@ -147,6 +153,9 @@ impl World {
         }
         for site in self.sites.iter_mut().flatten() {
             site.confer(self.true_ms, &mut self.oracle)?;
+        }
+        for site in self.sites[..THIEF].iter_mut().flatten() {
+            site.sign_due(self.true_ms, &mut self.oracle)?;
         }
         (0..DEVICES).try_for_each(|number| self.audit(number))
     }
@@ -169,7 +178,7 @@ impl World {
             device.forget();
         }
         device.machine.work(self.true_ms);
-        device.audit(self.true_ms, &self.oracle)
+        device.audit(self.true_ms, self.is_issuer_sound, &self.oracle)
     }
 
     fn befall_device(&mut self, number: usize, step: Step) -> Result<()> {
@@ -186,6 +195,14 @@ impl World {
             Step::BackUp(_) => device.machine.backup = Some(device.machine.back_up()?),
             Step::Lose(_, parts) => device.restore(None, parts, Level::Files, true_ms)?,
             Step::SwapCard(_) => device.swap_card(true_ms)?,
+            Step::Join { is_in_group, .. } => {
+                device.member.join(is_in_group)?;
+                device.machine.join_groups(true_ms, &device.member.config);
+            }
+            Step::FitClock(_) => {
+                device.member.note_restart(std::mem::replace(&mut device.machine.has_hardware_clock, true));
+                device.restart(true_ms)?;
+            }
             Step::Restore(_, parts, level) if device.machine.backup.is_some() => {
                 device.restore(device.machine.backup.clone().as_ref(), parts, level, true_ms)?;
             }
@@ -199,7 +216,10 @@ impl World {
         self.is_issuer_sound &=
             !matches!(step, Step::SetClock { .. } | Step::Restore(..) | Step::Lose(..) | Step::Rebuild { .. });
         match step {
-            Step::SetClock { error_ms, .. } => site.machine.clock_error_ms = error_ms,
+            Step::SetClock { error_ms, .. } => {
+                site.machine.clock_error_ms = error_ms;
+                self.oracle.most_lead_ms = error_ms.max(self.oracle.most_lead_ms);
+            }
             Step::Synchronise(_) => site.machine.clock_error_ms = 0,
             Step::BackUp(_) => site.machine.backup = Some(site.machine.back_up()?),
             Step::Lose(_, parts) => return site.restore(None, parts, Level::Files, true_ms),
@@ -227,6 +247,17 @@ impl World {
             Step::Retire { class: number, .. } => {
                 site.publish(&class(number)?, (Bytes::new(), false), true_ms, &mut self.oracle)?;
             }
+            Step::Stage { class: number, to, in_ms, .. } => {
+                let not_before = in_ms.map(|in_ms| site.date(true_ms + in_ms));
+                let content = Content::Staged(self.new_bundle(), RolloutTerms { audience: to.parse()?, not_before });
+                site.order(&class(number)?, (content, false), true_ms, &mut self.oracle)?;
+            }
+            Step::Promote { class: number, to, .. } => {
+                site.order(&class(number)?, (Content::Promotion(to.parse()?), false), true_ms, &mut self.oracle)?;
+            }
+            Step::Halt { class: number, urgent, .. } => {
+                site.order(&class(number)?, (Content::General, urgent), true_ms, &mut self.oracle)?;
+            }
             Step::Begin { class: number, .. } => site.begin(&class(number)?)?,
             Step::Finish { .. } => site.finish(self.new_bundle(), true_ms, &mut self.oracle)?,
             Step::Rotate { .. } => self.rotate(&mut site, Change::default())?,
@@ -252,9 +283,8 @@ impl World {
         let Some(proposal) = unless_refused(proposal)? else { return Ok(()) };
         note.record(&self.offline, &proposal)?;
         let rotation = issuer.accept(&proposal)?;
-        let forged = || self.oracle.forged.iter().map(|place| &self.oracle.publications[*place].release);
         for candidate in rotation.candidates.iter().filter(|candidate| candidate.is_signed_again()) {
-            let is_forged = forged().any(|it| !it.retires && it.sha256.starts_with(&candidate.decision.sha256_start));
+            let is_forged = self.oracle.is_forged(&candidate.decision.sha256_start);
             require(!is_forged, "laundered", || format!("a revocation signs the thief's {candidate:?}"))?;
         }
         if proposal.revokes() {
@@ -272,11 +302,15 @@ impl World {
         partners.try_for_each(|other| site.give_keys(other))
     }
 
+    fn export(&self, from: Who) -> Result<Parcel> {
+        match from {
+            Who::Device(number) => self.devices[number].machine.export(),
+            Who::Site(number) => self.sites[number].as_ref().map_or(Ok(Parcel::default()), |it| it.machine.export()),
+        }
+    }
+
     fn give(&mut self, from: Who, to: Who) -> Result<()> {
-        let parcel = match from {
-            Who::Device(number) => self.devices[number].machine.export()?,
-            Who::Site(number) => self.sites[number].as_ref().map_or(Ok(Parcel::default()), |it| it.machine.export())?,
-        };
+        let parcel = self.export(from)?;
         self.passed_on.push(parcel.clone());
         if from == to { Ok(()) } else { self.receive(to, parcel) }
     }
@@ -321,7 +355,8 @@ impl World {
                 || format!("the issuer suspects a theft without cause: {report:?}"),
             )?;
             if !is_split && report.standing == Standing::Current && report.conflict.is_none() {
-                self.devices.iter().try_for_each(|device| device.check_agrees(report))?;
+                self.devices.iter().try_for_each(|device| device.check_agrees(report, self.true_ms, &self.oracle))?;
+                self.check_rollout(report)?;
             }
         }
         if was_robbed || status.has_twin_roots || site.lacks_keys(&class(0)?, self.true_ms) {
@@ -345,6 +380,14 @@ impl World {
         }
         self.check_settled(&self.oracle.publications[first..])?;
         self.check_jobs_pass()
+    }
+
+    /// Under a sound issuer, a rollout leaves no device stale, and none is for everyone once its date has come.
+    fn check_rollout(&self, report: &ClassReport) -> Result<()> {
+        let Some(rollout) = report.rollout.as_ref().filter(|_| self.is_issuer_sound) else { return Ok(()) };
+        let is_overdue = rollout.stage.is_everyone() && rollout.not_before_unix_ms < Some(self.true_ms - STEP_MS);
+        require(!is_overdue, "late", || format!("the issuer has not signed {rollout:?} for earlier programs"))?;
+        self.devices.iter().try_for_each(|device| device.check_fresh(&report.class, self.true_ms))
     }
 
     /// A parcel carries a release that a root has left behind only once another has displaced it, which is after the
