@@ -58,6 +58,11 @@ pub enum EventKind {
         promotion: usize,
         message: String,
     },
+    /// The device can pass this staged release on, whether or not it may activate it.
+    Carried {
+        class: String,
+        version: u64,
+    },
     /// The device's draw, at each start. Only a scenario that has a rollout records it.
     Drew {
         draw: u64,

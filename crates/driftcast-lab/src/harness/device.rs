@@ -13,6 +13,7 @@ use driftcast_issuer::Heard;
 use driftcast_store::Store;
 
 use super::budgets::Budgets;
+use super::carrying::Carrying;
 use super::clocks::Clocks;
 use super::floods::Floods;
 use super::home::Home;
@@ -62,6 +63,7 @@ pub(super) struct Program {
     pub store: Arc<Store>,
     /// By port.
     pub links: Vec<LinkId>,
+    pub carrying: Carrying,
 }
 
 impl Device {
@@ -212,6 +214,7 @@ impl Device {
                 self.finish_errand(now_us, outcome);
             }
         }
+        self.note_carrying(now_us);
         self.take_node_events(now_us);
     }
 
@@ -241,6 +244,11 @@ impl Device {
             }
             Err(error) => self.record(now_us, EventKind::Trouble { message: format!("{error:#}") }),
         }
+    }
+
+    pub(super) fn note_carrying(&mut self, now_us: u64) {
+        let news = self.program.as_mut().map(|program| program.carrying.news(&program.node));
+        news.into_iter().flatten().for_each(|event| self.record(now_us, event));
     }
 
     fn pour_floods(&mut self, now_us: u64, provoked: bool) {

@@ -10,6 +10,7 @@ use driftcast_issuer::Issuer;
 use driftcast_store::{Store, settle};
 
 use super::Device;
+use super::carrying::Carrying;
 use super::device::Program;
 use super::script::Step;
 use crate::record::{EventKind, Held, Totals};
@@ -123,9 +124,12 @@ impl Device {
         (active, node_agrees)
     }
 
-    fn carry_on(&mut self, now_us: u64, program: Box<Program>, active: BTreeMap<String, Held>) {
+    fn carry_on(&mut self, now_us: u64, mut program: Box<Program>, active: BTreeMap<String, Held>) {
+        // The end of a pause is a start too, and the record must show all that the device then holds.
+        program.carrying = Carrying::default();
         self.program = Some(program);
         self.record(now_us, EventKind::Started { active });
+        self.note_carrying(now_us);
         self.record_status(now_us);
         self.take_node_events(now_us);
     }
@@ -200,7 +204,7 @@ impl Device {
         if setup.scenario.group(self.id).is_some_and(|group| group.kind == crate::scenario::Kind::Roadside) {
             node.start_counting(self.clocks.now(now_us));
         }
-        Ok(Box::new(Program { node, store: Arc::new(store), links: Vec::new() }))
+        Ok(Box::new(Program { node, store: Arc::new(store), links: Vec::new(), carrying: Carrying::default() }))
     }
 
     fn record_status(&mut self, now_us: u64) {

@@ -5,6 +5,7 @@
 
 mod attacker;
 mod budgets;
+mod carrying;
 mod clocks;
 mod decisions;
 mod device;

@@ -175,6 +175,7 @@ impl Ledger {
             EventKind::Promoted { .. }
             | EventKind::General { .. }
             | EventKind::Refused { .. }
+            | EventKind::Carried { .. }
             | EventKind::Drew { .. }
                 if scenario.has_rollouts() =>
             {

@@ -58,14 +58,15 @@ pub(super) fn judge_release<'a>(
     }
 
     let class = &scenario.bundles[bundle].class;
-    let (activated, holders) = holders_of(world, place, opens, conducts);
+    let (activated, holders) = holders_of(world, rollouts, place, opens, conducts);
     let later: Vec<_> =
         world.places_from(place).filter(|it| world.due(*it) < world.duration).map(|it| (it, OnceLock::new())).collect();
     // From this release on, the contact before `until` with holders of whichever release was then the latest.
     let contact_with_latest = |device: DeviceId, until: Time| -> Time {
         let ends = later.iter().skip(1).map(|(next, _)| world.due(*next)).chain([world.duration]);
         let contact = |((latest, holders), end): (&(Place, OnceLock<Sources<'a>>), Time)| {
-            let holders = holders.get_or_init(|| holders_of(world, *latest, world.due(*latest).max(opens), conducts).1);
+            let holders =
+                holders.get_or_init(|| holders_of(world, rollouts, *latest, world.due(*latest).max(opens), conducts).1);
             length(&holders.contact(device, |_| true), until.min(end))
         };
         later.iter().zip(ends).map(contact).sum()
@@ -118,19 +119,30 @@ pub(super) fn judge_release<'a>(
 
 /// By device, when it first had this release or a later one of its class; and those devices as sources. No time is
 /// before `from`.
-fn holders_of<'a>(world: &'a World, place: Place, from: Time, conducts: &[Conduct]) -> (Vec<Time>, Sources<'a>) {
-    let (scenario, is_stage) = (world.scenario, world.stage(place).is_some());
+fn holders_of<'a>(
+    world: &'a World,
+    rollouts: &Rollouts,
+    place: Place,
+    from: Time,
+    conducts: &[Conduct],
+) -> (Vec<Time>, Sources<'a>) {
+    let (scenario, due, is_stage) = (world.scenario, world.due(place), world.stage(place).is_some());
     // A later rollout ends this one, even for those whom it leaves on an earlier bundle.
     let suffices = |seen: &Sighting| seen.bundle >= place.bundle || (is_stage && seen.place >= place.end());
-    // Every device carries a staged bundle, so either release of the statement makes a holder.
-    let holds = |seen: &Sighting| if is_stage { seen.place >= place } else { suffices(seen) };
+    // The members of an earlier stage cannot pass a promotion on before they have it.
+    let holds = |seen: &Sighting| suffices(seen) && seen.place >= place;
     let mut activated = vec![NEVER; scenario.roster.count()];
     let mut since = vec![NEVER; world.lives.spans.len()];
     since[world.lives.of(DeviceId::ISSUER)].fill(from);
+    for (device, time) in rollouts.carriers(place) {
+        let held = &mut since[world.lives.at(device, time)];
+        *held = time.max(from).min(*held);
+    }
     for (device, conduct) in scenario.roster.ids().zip(conducts) {
         for seen in conduct.activations.iter().filter(|seen| world.share_a_class(seen.bundle, place.bundle)) {
             let time = seen.time.max(from);
-            let (first, held) = (&mut activated[device.index()], &mut since[world.lives.at(device, time)]);
+            let (first, held) =
+                (&mut activated[device.index()], &mut since[world.lives.at(device, seen.time.max(due))]);
             for earliest in suffices(seen).then_some(first).into_iter().chain(holds(seen).then_some(held)) {
                 *earliest = time.min(*earliest);
             }

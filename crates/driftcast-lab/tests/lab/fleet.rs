@@ -321,6 +321,21 @@ fn a_host_that_joins_or_wakes_during_a_slow_frame_does_not_hear_it() {
 }
 
 #[test]
+fn the_fleet_runs_a_rollout_unless_it_has_real_daemons() {
+    let yard = Yard::new(30);
+    let rollout = "stage = '30%', not_before_s = 10, promotions = [{ at_s = 12 }]";
+    let staged = fs::read_to_string(yard.path("scenario.toml")).unwrap().replace("urgent = true", rollout);
+    fs::write(yard.path("real.toml"), format!("{staged}\nfleet.daemons = 't0'")).unwrap();
+    let refusal = yard.lab("fleet real.toml --out out").output().unwrap();
+    assert!(!refusal.status.success() && text(&refusal).contains("cannot stage or schedule"), "{}", text(&refusal));
+
+    fs::write(yard.path("scenario.toml"), staged).unwrap();
+    let printed = succeed(&mut yard.lab("fleet scenario.toml --out out --processes 2"));
+    assert!(printed.contains("rollout    holds"), "{printed}");
+    yard.assert_trucks_have_the_latest(TRUCKS);
+}
+
+#[test]
 fn the_fleet_says_which_keys_it_only_approximates() {
     let radio = r#"links.real = { rate_bps = 2000, mtu = 340, access = "csma", queue_frames = 9 }"#;
     let yard = Yard::new(1).with(radio);

@@ -12,5 +12,6 @@ mod hidden_senders;
 mod histories;
 mod open_bugs;
 mod patch_log;
+mod rollouts;
 mod rotations;
 mod simulator;

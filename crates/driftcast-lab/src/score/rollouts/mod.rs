@@ -28,6 +28,8 @@ pub(super) struct Rollouts {
     /// The promotions that were made.
     made: BTreeSet<Place>,
     draws: HashMap<DeviceId, Draw>,
+    /// By staged release: who could pass it on, and from when.
+    carried: HashMap<(Class, u64), Vec<(DeviceId, Time)>>,
 }
 
 /// A version's part in a rollout.
@@ -64,6 +66,12 @@ impl Rollouts {
             || (!self.given_up.contains(&place) && world.opens(place) < ends.fold(world.duration, Time::min))
     }
 
+    /// Those who could pass on this stage or a later one of its rollout, and from when.
+    pub fn carriers(&self, place: Place) -> impl Iterator<Item = (DeviceId, Time)> {
+        let stages = self.parts.iter().filter(move |(_, part)| (place..place.end()).contains(&part.place));
+        stages.filter_map(|(release, _)| self.carried.get(release)).flatten().copied()
+    }
+
     fn includes(&self, world: &World, place: Place, device: DeviceId) -> bool {
         world.stage(place).zip(world.scenario.group(device)).is_none_or(|(stage, group)| {
             stage.audience.includes(self.draws.get(&device).copied().unwrap_or(Draw::LAST), &group.member_of)
@@ -92,6 +100,10 @@ impl Ledger {
                 let is_its_own = u64::from(Draw::from(draw)) == draw
                     && *self.rollouts.draws.entry(device).or_insert(draw.into()) == draw.into();
                 ensure!(is_its_own, "a draw of {draw} is too high, or differs from the device's last");
+            }
+            EventKind::Carried { class, version } if world.is_scored(device) => {
+                let class = self.class(&class);
+                self.rollouts.carried.entry((class, version)).or_default().push((device, time));
             }
             _ if device != DeviceId::ISSUER => {}
             EventKind::General { class, version, sha256 } => {

@@ -9,6 +9,7 @@ use crate::score::Promise::{self, Integrity, Plausible, Reach, Record, Rollout, 
 use crate::score::tests::{Writer, assert_agree, both_reports, broken, scenario};
 
 /// Bundle 1 goes to t0, then t1 and g0, and then t2. Bundle 2 has a date. Bundle 4 cancels bundle 3 just before its date.
+/// At first t0 hears only t1, which is outside the stage.
 fn fleet(faults: &str) -> Scenario {
     let toml = r#"
         name = "rollouts"
@@ -24,7 +25,11 @@ fn fleet(faults: &str) -> Scenario {
             { class = "c", file = "4", at_s = 6000, urgent = true },
         ]
     "#;
-    scenario(&format!("{toml}faults = [{faults}]"), "0,9000,v2v,,issuer t0..t2 g0,\n", 100)
+    scenario(
+        &format!("{toml}faults = [{faults}]"),
+        "0,9000,v2v,,issuer t1..t2 g0,\n0,500,v2v,,t0 t1,\n500,9000,v2v,,issuer t0,\n",
+        100,
+    )
 }
 
 /// A statement's versions are its time, and that plus 1 for a staged release.
@@ -54,6 +59,7 @@ fn record(scenario: &Scenario) -> Writer<'_> {
         record.say(9000.0, device, "status", 4, 6000)["age_s"] = 3000.into();
         record.totals(device, json!({}), 0);
     }
+    record.say(105.0, "t1", "carried", 1, 101);
     record.say(1500.0, "t2", "status", 0, 1000)["age_s"] = 500.into();
     record
 }
@@ -130,7 +136,7 @@ fn each_stage_is_scored_on_the_devices_that_it_adds_from_when_it_opens() {
     let scores = record(&fleet("")).judge();
     assert!(scores.ok, "{scores}");
     let rows = scores.releases.iter().map(|it| (it.bundle, it.scores["all"].eligible, it.scores["all"].c99.0.unwrap()));
-    assert_eq!(Vec::from_iter(rows), [(1, 1, 8.0), (1, 2, 8.0), (1, 1, 8.0), (2, 4, 0.25), (4, 4, 8.0)]);
+    assert_eq!(Vec::from_iter(rows), [(1, 1, 3.0), (1, 2, 8.0), (1, 1, 8.0), (2, 4, 0.25), (4, 4, 8.0)]);
 }
 
 #[test]
