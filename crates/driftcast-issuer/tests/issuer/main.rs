@@ -19,6 +19,7 @@ mod opa;
 mod publishing;
 mod recovery;
 mod rollouts;
+mod staged;
 mod starts;
 #[path = "../support/mod.rs"]
 mod support;

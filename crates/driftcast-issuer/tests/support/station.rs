@@ -120,10 +120,23 @@ impl Station {
 
     /// Returns the frames that each side sent.
     pub fn meet(&mut self, other: &mut Self, contact: Contact) -> [Vec<Vec<u8>>; 2] {
+        self.meet_until(other, contact, |_| false)
+    }
+
+    /// As [`Self::meet`], but they part as soon as the `other` is done.
+    pub fn meet_until(
+        &mut self,
+        other: &mut Self,
+        contact: Contact,
+        is_done: impl Fn(&Self) -> bool,
+    ) -> [Vec<Vec<u8>>; 2] {
         let mut sides = [self, other];
         let links = [0, 1].map(|side| sides[side].node.add_link(sides[side].now, contact.link(side)));
         let (mut sent, mut frame, mut dice) = ([Vec::new(), Vec::new()], Vec::new(), fastrand::Rng::with_seed(1));
         for _millisecond in 0..contact.seconds * 1000 {
+            if is_done(sides[1]) {
+                break;
+            }
             for (from, to) in [(0, 1), (1, 0)] {
                 sides[from].pass(1000);
                 sides[from].run_jobs();

@@ -1,0 +1,173 @@
+//! Rollouts on each kind of link, between real nodes.
+
+use driftcast_core::Bytes;
+use driftcast_core::mirror::Head;
+use driftcast_core::node::{LinkConfig, LinkKind};
+use driftcast_core::statement::Audience;
+
+use super::{LIST, STAGE, Scene, revoking, runs};
+use crate::support::noise;
+use crate::support::station::{BEAM, Contact, RADIO, Station};
+
+const WIRE: Contact = Contact { kinds: [LinkKind::Wire; 2], loss: 0.0, ..RADIO };
+const LONG_BEAM: Contact = Contact { seconds: 3_000, ..BEAM };
+
+/// How many frames `holder` sends until `device` runs `bundle`, and their bytes.
+#[track_caller]
+fn cost(holder: &mut Station, device: &mut Station, contact: Contact, bundle: &Bytes) -> (usize, usize) {
+    let [sent, _] = holder.meet_until(device, contact, |device| runs(device, bundle));
+    assert!(runs(device, bundle), "{:?}: not after {} frames", contact.kinds, sent.len());
+    (sent.len(), sent.concat().len())
+}
+
+#[test]
+fn every_link_brings_a_stage_to_newcomers_and_to_those_with_the_general_bundle_and_its_promotion_needs_no_symbols() {
+    for contact in [BEAM, WIRE, RADIO] {
+        for (changed, scene) in Scene::all().take(5) {
+            let (mut canary, mut outsider) = (scene.canary(), scene.outsider());
+            scene.update(&mut canary);
+            scene.stage(&scene.staged);
+            let (mut relay, _feed) = Station::relay(&scene.rig);
+            let (_, bytes) = cost(&mut relay, &mut canary, contact, &scene.staged);
+            assert!(bytes < 4 * changed + 6_000, "{:?}: {bytes} bytes for {changed}", contact.kinds);
+            cost(&mut canary, &mut scene.canary(), contact, &scene.staged);
+            canary.meet(&mut outsider, contact);
+            assert!(runs(&outsider, &scene.general));
+            scene.promote(Audience::EVERYONE);
+            scene.tell(&mut outsider);
+            assert!(runs(&outsider, &scene.staged), "{:?}: {changed}", contact.kinds);
+        }
+    }
+}
+
+/// What a revocation costs a device with no staged payload, one that has fetched them, and one that runs the staged bundle.
+fn revocation_costs(scene: &Scene, contact: Contact) -> [(usize, usize); 3] {
+    let mut devices = [scene.outsider(), scene.outsider(), scene.canary()];
+    devices.iter_mut().for_each(|device| scene.update(device));
+    if scene.staged != scene.general {
+        scene.stage(&scene.staged);
+    }
+    scene.tell(&mut devices[0]);
+    devices[1..].iter_mut().for_each(|device| scene.update(device));
+    assert!(runs(&devices[2], &scene.staged));
+    scene.wait(3_600);
+    let urgent = revoking(&scene.general, 200);
+    scene.rig.publish_urgent(LIST, &urgent);
+    let (mut relay, _feed) = Station::relay(&scene.rig);
+    devices.map(|mut device| cost(&mut relay, &mut device, contact, &urgent))
+}
+
+#[test]
+fn a_revocation_during_a_rollout_stays_small_whichever_bundle_a_device_runs() {
+    for contact in [Contact { loss: 0.0, ..LONG_BEAM }, WIRE] {
+        for (changed, scene) in Scene::all() {
+            let [plain, ..] = revocation_costs(&Scene::new(scene.general.len(), 0), contact);
+            let costs = revocation_costs(&scene, contact);
+            println!("{:?}, {changed} of {}: {plain:?} becomes {costs:?}", contact.kinds[0], scene.general.len());
+            assert!(costs.iter().all(|(_, bytes)| *bytes <= plain.1 + 1_400));
+        }
+    }
+}
+
+#[test]
+fn one_capsule_ends_a_rollout_on_a_wire_and_on_a_radio() {
+    for kind in [LinkKind::Wire, LinkKind::Shared] {
+        for (changed, scene) in Scene::all() {
+            let mut stations = [scene.outsider(), scene.outsider(), scene.canary(), scene.outsider(), scene.canary()];
+            scene.stage(&scene.staged);
+            stations.iter_mut().for_each(|station| scene.update(station));
+            let bundle = revoking(&scene.general, 200);
+            let urgent = scene.rig.publish_urgent(LIST, &bundle);
+            // A holder that never heard of the rollout abridges the statement by the general release.
+            let [holder, devices @ ..] = &mut stations;
+            for (holder, devices) in [holder, &mut scene.outsider()].into_iter().zip(devices.chunks_mut(2)) {
+                scene.update(holder);
+                let frame = holder.node.capsule_frame(&urgent, 1400).unwrap();
+                for device in devices {
+                    let link = device.node.add_link(device.now, LinkConfig { kind, ..RADIO.link(0) });
+                    device.node.receive(device.now, link, &frame);
+                    device.run_jobs();
+                    assert!(runs(device, &bundle), "{kind:?}, {changed}: {:?}", urgent.delivery);
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_staged_rewrite_takes_no_airtime_from_a_young_revocation_and_comes_afterwards() {
+    let [plain, beside] = [false, true].map(|is_staged| {
+        let (scene, drivers) = (Scene::new(100_000, 100_000), noise(7, 6_000));
+        let mut canary = scene.canary();
+        scene.update(&mut canary);
+        is_staged.then(|| scene.stage(&scene.staged));
+        scene.rig.publish_urgent("drivers", &drivers);
+        let (mut relay, feed) = Station::relay(&scene.rig);
+        let [sent, _] = relay.meet_until(&mut canary, BEAM, |canary| canary.active("drivers").is_some());
+        relay.pass(601_000_000);
+        relay.tend(&feed);
+        is_staged.then(|| cost(&mut relay, &mut canary, LONG_BEAM, &scene.staged));
+        sent.concat().len()
+    });
+    println!("{plain} bytes become {beside}");
+    assert!(beside <= plain * 5 / 4);
+}
+
+#[test]
+fn neighbours_fall_as_silent_during_a_rollout_as_without_one() {
+    for contact in [WIRE, Contact { loss: 0.0, ..RADIO }] {
+        let [plain, running, withheld] = [None, Some(Scene::update as fn(&Scene, &mut Station)), Some(Scene::tell)]
+            .map(|give| {
+                let scene = Scene::new(20_000, 3_000);
+                let (mut canary, mut outsider) = (scene.canary(), scene.outsider());
+                [&mut canary, &mut outsider].into_iter().for_each(|device| scene.update(device));
+                if let Some(give) = give {
+                    scene.stage(&scene.staged);
+                    [&mut canary, &mut outsider].into_iter().for_each(|device| give(&scene, device));
+                }
+                canary.meet(&mut outsider, Contact { seconds: 1_800, ..contact }).concat().len()
+            });
+        println!("{:?}: {plain} frames become {running}, or {withheld} if nobody has the payload", contact.kinds[0]);
+        assert!(running <= plain * 5 / 4 + 4 && withheld <= 2 * plain + 200);
+    }
+}
+
+#[test]
+fn a_gateway_pushes_the_staged_step_once_and_does_not_count_it_into_a_revocation() {
+    for changed in [3_000, 140_000] {
+        let scene = Scene::new(140_000, changed);
+        let mut gateway = scene.outsider();
+        let mut lack = || {
+            let told = gateway.node.told();
+            scene.update(&mut gateway);
+            gateway.node.untold(&told)[0].lack
+        };
+        lack();
+        let spec = *scene.stage(&scene.staged).staged().unwrap().payloads().next().unwrap();
+        let pushed = lack().map(|(id, symbols)| (id, symbols as usize * usize::from(spec.symbol_size) / changed));
+        assert_eq!(pushed, (changed == 3_000).then_some((spec.id, 1)));
+        scene.promote(format!("5%,{STAGE}").parse().unwrap());
+        assert_eq!(lack(), pushed.map(|(id, _)| (id, 0)));
+        scene.rig.publish_urgent(LIST, &revoking(&scene.general, 200));
+        assert!(matches!(lack(), Some((_, 1..=2))));
+    }
+}
+
+#[test]
+fn a_canarys_parcel_and_its_mirror_have_both_bundles() {
+    let scene = Scene::new(20_000, 20_000);
+    let (rollout, mut holder) = (scene.stage(&scene.staged), scene.canary());
+    scene.update(&mut holder);
+    let parcel = holder.node.export().open_with(|key| holder.disk.peek(&holder.paths.cached(key)).map(Into::into));
+    let (parcel, mut canary, mut outsider) = (parcel.load().unwrap(), scene.canary(), scene.outsider());
+    [&mut canary, &mut outsider].into_iter().for_each(|device| _ = device.import(parcel.clone()));
+    assert!(runs(&canary, &scene.staged) && runs(&outsider, &scene.general));
+
+    let offer = holder.node.offer();
+    assert!(offer.releases.iter().all(|release| *release == rollout));
+    let bytes = Head::new(&offer.trust, &offer.releases, |spec| offer.payloads.contains_key(&spec.id)).to_bytes();
+    assert!(Head::from_bytes(&bytes).unwrap().releases[0].given(&rollout).eq(rollout.all_payloads()));
+    // A writer that knows no rollouts must find its own head there, or the two would take turns at it.
+    let earlier = Head::new(&offer.trust, &offer.releases, |spec| rollout.payloads().any(|own| own == spec));
+    assert!(bytes.starts_with(&earlier.to_bytes()));
+}
