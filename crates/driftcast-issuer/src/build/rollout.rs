@@ -30,7 +30,9 @@ pub(crate) fn build_rollout(
     let (mut built, material) = site.build_on(start, general, progress)?;
     let start = if let Some(previous) = unchanged {
         // The general bundle may still be on its way, and it may bring a revocation.
-        (built.delivery.tail, built.delivery.recent_bytes) = (previous.tail.clone(), previous.recent_bytes);
+        let still_recent = Some(site.recent_bytes(&material)).filter(|bytes| *bytes > 0);
+        built.delivery.recent_bytes = still_recent.or(previous.recent_bytes).min(previous.recent_bytes);
+        built.delivery.tail = previous.tail.clone();
         site.choose_start(staged, progress)
     } else {
         None

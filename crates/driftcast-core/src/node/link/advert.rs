@@ -106,11 +106,7 @@ fn version_on_air(release: &Release) -> Version {
 pub fn can_give(view: View<'_>, id: ClassId) -> bool {
     let Some(class) = view.catalog.classes.get(&id) else { return false };
     let holds_some = || class.newest.iter().flat_map(|newest| newest.payloads()).any(|spec| view.is_whole(spec.id));
-    if class.takes {
-        class.active.as_ref().map_or(Version::NONE, version_on_air) == class.newest_version()
-    } else {
-        holds_some()
-    }
+    if class.takes { class.active_head_version() == class.newest_version() } else { holds_some() }
 }
 
 /// The releases that a neighbour may have if it says that it can give this version of a class. A staged release is among

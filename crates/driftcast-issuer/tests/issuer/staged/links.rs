@@ -2,10 +2,10 @@
 
 use driftcast_core::Bytes;
 use driftcast_core::mirror::Head;
-use driftcast_core::node::{LinkConfig, LinkKind};
+use driftcast_core::node::{Config, LinkConfig, LinkKind};
 use driftcast_core::statement::Audience;
 
-use super::{LIST, STAGE, Scene, revoking, runs};
+use super::{LIST, STAGE, Scene, canary_config, revoking, runs};
 use crate::support::noise;
 use crate::support::station::{BEAM, Contact, RADIO, Station};
 
@@ -70,6 +70,31 @@ fn a_revocation_during_a_rollout_stays_small_whichever_bundle_a_device_runs() {
 }
 
 #[test]
+fn a_canary_with_little_room_or_no_past_still_takes_a_revocation_as_a_patch_after_a_restart() {
+    for (changed, room_bytes) in
+        [3_000, 140_000].into_iter().flat_map(|it| [350_000, 490_000, 2_000_000].map(|room| (it, room)))
+    {
+        for is_new in [false, true] {
+            let scene = Scene::new(140_000, changed);
+            let config = Config { storage_cap_bytes: 131_072 + room_bytes, ..canary_config() };
+            let mut canary = scene.device(config.clone());
+            (!is_new).then(|| scene.update(&mut canary));
+            scene.stage(&scene.staged);
+            let (mut relay, feed) = Station::relay(&scene.rig);
+            relay.meet(&mut canary, WIRE);
+            assert!(runs(&canary, &scene.staged) || room_bytes < 2_000_000);
+            let (disk, paths) = (canary.disk.clone(), canary.paths.clone());
+            drop(canary);
+            let mut canary = Station::open(disk, paths, &scene.rig.trust(), config, scene.rig.tick()).unwrap();
+            let urgent = revoking(&scene.general, 200);
+            scene.rig.publish_urgent(LIST, &urgent);
+            relay.tend(&feed);
+            assert!(cost(&mut relay, &mut canary, WIRE, &urgent).1 < 3_000, "{changed}, {room_bytes}, {is_new}");
+        }
+    }
+}
+
+#[test]
 fn one_capsule_ends_a_rollout_on_a_wire_and_on_a_radio() {
     for kind in [LinkKind::Wire, LinkKind::Shared] {
         for (changed, scene) in Scene::all() {
@@ -97,7 +122,7 @@ fn one_capsule_ends_a_rollout_on_a_wire_and_on_a_radio() {
 #[test]
 fn a_staged_rewrite_takes_no_airtime_from_a_young_revocation_and_comes_afterwards() {
     let [plain, beside] = [false, true].map(|is_staged| {
-        let (scene, drivers) = (Scene::new(100_000, 100_000), noise(7, 6_000));
+        let (scene, drivers) = (Scene { staged: noise(8, 100_000), ..Scene::new(1_000, 0) }, noise(7, 6_000));
         let mut canary = scene.canary();
         scene.update(&mut canary);
         is_staged.then(|| scene.stage(&scene.staged));

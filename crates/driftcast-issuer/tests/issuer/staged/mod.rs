@@ -66,7 +66,7 @@ impl Scene {
     }
 
     fn canary(&self) -> Station {
-        self.device(Config { groups: ["canary".parse().unwrap()].into(), ..device_config() })
+        self.device(canary_config())
     }
 
     /// Gives `device` all that the issuer has.
@@ -80,6 +80,10 @@ impl Scene {
         parcel.payloads.clear();
         device.import(parcel);
     }
+}
+
+fn canary_config() -> Config {
+    Config { groups: ["canary".parse().unwrap()].into(), ..device_config() }
 }
 
 /// `bundle` with an entry of `len` bytes more.
