@@ -58,11 +58,8 @@ pub struct Entry {
     /// The version less its urgent version, if it has one.
     urgent_back: Option<u64>,
     mark: Mark,
-    /// Bit `i` is set if the mirror has payload `i`, in the order of [`crate::statement::Delivery::payloads`].
-    given: u16,
-    /// The same for its staged release. These follow the rest of the head, where earlier programs skip them.
-    #[serde(skip)]
-    staged_given: u16,
+    /// Bit `i` is set if the mirror has payload `i`, in the order of [`crate::statement::ReleaseBody::all_payloads`].
+    pub given: u32,
 }
 
 /// The file of a root or a release.
@@ -79,17 +76,17 @@ pub struct Heartbeats(pub Vec<Statement>);
 impl Head {
     /// Names `releases`, with those of their payloads that `is_given`.
     pub fn new(trust: &Trust, releases: &[Release], is_given: impl Fn(&PayloadSpec) -> bool) -> Self {
-        let bits = |release: &Release| {
-            let given = release.payloads().zip(0..).filter(|(spec, _)| !release.retires && is_given(spec));
-            given.map(|(_, bit)| 1 << bit).sum()
-        };
         let entry = |release: &Release| Entry {
             class: release.class.id(),
             version: release.version,
             urgent_back: (release.urgent != Version::NONE).then(|| release.version.0 - release.urgent.0),
             mark: mark(release.statement()),
-            given: bits(release),
-            staged_given: release.staged().map_or(0, bits),
+            given: release
+                .all_payloads()
+                .zip(0..)
+                .filter(|(spec, _)| (!release.retires || release.rollout.is_some()) && is_given(spec))
+                .map(|(_, bit)| 1 << bit)
+                .sum(),
         };
         let newest = releases.iter().max_by_key(|release| release.version).map(Release::statement);
         Self {
@@ -102,19 +99,12 @@ impl Head {
 
     /// Reads a head's file.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, FormatError> {
-        let (mut head, mut rest): (Self, _) = read(HEAD_MAGIC, bytes)?;
-        for (place, bits) in encoding::take::<Vec<(usize, u16)>>(&mut rest).unwrap_or_default() {
-            head.releases.get_mut(place).into_iter().for_each(|entry| entry.staged_given = bits);
-        }
-        Ok(head)
+        read(HEAD_MAGIC, bytes)
     }
 
     /// The head's file.
     pub fn to_bytes(&self) -> Vec<u8> {
-        let staged = self.releases.iter().map(|entry| entry.staged_given).enumerate();
-        let staged = Vec::from_iter(staged.filter(|(_, bits)| *bits != 0));
-        let staged = if staged.is_empty() { Vec::new() } else { encoding::encode(&staged) };
-        [HEAD_MAGIC, &encoding::encode(&(FORMAT, self)), &staged].concat()
+        [HEAD_MAGIC, &encoding::encode(&(FORMAT, self))].concat()
     }
 
     /// What a long poll calls the head whose file has these bytes.
@@ -155,17 +145,10 @@ impl Entry {
         StatementFile { mark: self.mark, version: self.version }
     }
 
-    /// How many payloads the mirror is said to have.
-    pub fn given_count(&self) -> u32 {
-        self.given.count_ones() + self.staged_given.count_ones()
-    }
-
-    /// The payloads that the mirror is said to have of `release`, which must be the entry's, and of its staged release.
+    /// The payloads of `release`, which must be the entry's, that the mirror is said to have.
     pub fn given<'a>(&self, release: &'a Release) -> impl Iterator<Item = &'a PayloadSpec> + use<'a> {
-        let both = [(release, self.given)].into_iter().chain(release.staged().map(|it| (it, self.staged_given)));
-        both.flat_map(|(release, given)| {
-            release.payloads().zip(0..).filter(move |(_, bit)| given >> bit & 1 == 1).map(|(spec, _)| spec)
-        })
+        let given = self.given;
+        release.all_payloads().zip(0..).filter(move |(_, bit)| given >> bit & 1 == 1).map(|(spec, _)| spec)
     }
 }
 
@@ -192,7 +175,7 @@ impl Heartbeats {
 
     /// Reads the heartbeats' file.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, FormatError> {
-        let (statements, _): (Vec<_>, _) = read(HEARTBEATS_MAGIC, bytes)?;
+        let statements: Vec<_> = read(HEARTBEATS_MAGIC, bytes)?;
         (statements.len() <= Self::MOST).then_some(Self(statements)).ok_or(FormatError::Damaged)
     }
 
@@ -202,15 +185,12 @@ impl Heartbeats {
     }
 }
 
-/// Also returns whatever follows the first fields of this format. That is never an error, so that a later one can add some.
-fn read<'a, T: DeserializeOwned>(magic: &[u8], bytes: &'a [u8]) -> Result<(T, &'a [u8]), FormatError> {
+/// Whatever follows the fields that this format knows is skipped, so that a later one can add some.
+fn read<T: DeserializeOwned>(magic: &[u8], bytes: &[u8]) -> Result<T, FormatError> {
     match bytes.strip_prefix(magic) {
         None if !magic.starts_with(bytes) => Err(FormatError::Foreign),
         _ if bytes.len() > MAX_FILE_BYTES => Err(FormatError::TooLong),
-        Some([FORMAT, rest @ ..]) => {
-            let mut rest = rest;
-            Ok((encoding::take(&mut rest).ok_or(FormatError::Damaged)?, rest))
-        }
+        Some([FORMAT, rest @ ..]) => encoding::take(&mut &*rest).ok_or(FormatError::Damaged),
         Some([format, ..]) => Err(FormatError::UnknownFormat(*format)),
         _ => Err(FormatError::Damaged),
     }

@@ -10,6 +10,7 @@ use crate::support::noise;
 use crate::support::station::{BEAM, Contact, RADIO, Station};
 
 const WIRE: Contact = Contact { kinds: [LinkKind::Wire; 2], loss: 0.0, ..RADIO };
+const FOUNTAIN_PARTS: [u8; 2] = [0x08, 0x09];
 const LONG_BEAM: Contact = Contact { seconds: 3_000, ..BEAM };
 
 /// How many frames `holder` sends until `device` runs `bundle`, and their bytes.
@@ -139,6 +140,38 @@ fn a_staged_rewrite_takes_no_airtime_from_a_young_revocation_and_comes_afterward
 }
 
 #[test]
+fn the_fountain_alone_brings_a_rollouts_general_bundle_and_the_revocation_that_ends_it() {
+    let scene = Scene::new(1_000, 1_000);
+    (0..50).for_each(|zone| _ = scene.rig.publish(&format!("zone{zone}"), &noise(zone, 100)));
+    scene.stage(&scene.staged);
+    let ((mut relay, feed), mut devices) = (Station::relay(&scene.rig), [scene.outsider(), scene.canary()]);
+    scene.update(&mut devices[1]);
+    let (beam, mut frame) = (relay.node.add_link(relay.now, BEAM.link(0)), Vec::new());
+    let links = devices.each_mut().map(|device| device.node.add_link(device.now, BEAM.link(1)));
+    let mut listen = |devices: &mut [Station; 2]| {
+        for turn in 0..2_400 {
+            relay.pass(250_000);
+            relay.run_jobs();
+            (turn % 40 == 0).then(|| relay.tend(&feed));
+            let is_due = relay.node.send_at(beam).is_some_and(|at| at <= relay.now.uptime);
+            let is_sent = is_due && relay.node.poll_frame(relay.now, beam, &mut frame).is_some();
+            let is_fountain = is_sent && FOUNTAIN_PARTS.contains(&frame[0]);
+            for (device, link) in devices.iter_mut().zip(links) {
+                device.pass(250_000);
+                is_fountain.then(|| device.node.receive(device.now, link, &frame));
+                device.run_jobs();
+            }
+        }
+    };
+    listen(&mut devices);
+    assert!(runs(&devices[0], &scene.general) && runs(&devices[1], &scene.staged));
+    let urgent = revoking(&scene.general, 200);
+    scene.rig.publish_urgent(LIST, &urgent);
+    listen(&mut devices);
+    assert!(devices.iter().all(|device| runs(device, &urgent)));
+}
+
+#[test]
 fn neighbours_fall_as_silent_during_a_rollout_as_without_one() {
     for contact in [WIRE, Contact { loss: 0.0, ..RADIO }] {
         let [plain, running, withheld] = [None, Some(Scene::update as fn(&Scene, &mut Station)), Some(Scene::tell)]
@@ -192,7 +225,4 @@ fn a_canarys_parcel_and_its_mirror_have_both_bundles() {
     assert!(offer.releases.iter().all(|release| *release == rollout));
     let bytes = Head::new(&offer.trust, &offer.releases, |spec| offer.payloads.contains_key(&spec.id)).to_bytes();
     assert!(Head::from_bytes(&bytes).unwrap().releases[0].given(&rollout).eq(rollout.all_payloads()));
-    // A writer that knows no rollouts must find its own head there, or the two would take turns at it.
-    let earlier = Head::new(&offer.trust, &offer.releases, |spec| rollout.payloads().any(|own| own == spec));
-    assert!(bytes.starts_with(&earlier.to_bytes()));
 }

@@ -200,7 +200,7 @@ impl Poller<'_> {
         });
         let mut is_progress = false;
         for entry in verified.await {
-            let (best, rank) = (self.best.entry(entry.class).or_default(), (entry.version, entry.given_count()));
+            let (best, rank) = (self.best.entry(entry.class).or_default(), (entry.version, entry.given.count_ones()));
             is_progress |= rank > *best;
             *best = rank.max(*best);
         }

@@ -87,8 +87,7 @@ pub fn wait_for_release(dir: &Path, version: u64) {
         entry.is_some_and(|entry| {
             let statement = entry.file().open(&fs::read(dir.join(entry.file().path())).unwrap()).unwrap();
             let release = driftcast_core::statement::ReleaseBody::unverified(&statement).unwrap();
-            let staged = release.rollout.iter().flat_map(|rollout| rollout.delivery.payloads());
-            entry.given_count() as usize == release.payloads().chain(staged).count()
+            entry.given.count_ones() as usize == release.all_payloads().count()
         })
     });
 }
