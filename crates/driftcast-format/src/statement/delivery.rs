@@ -25,6 +25,7 @@ const TAIL: u32 = 16;
 const OPENS_WITH_CHECKPOINT: u32 = 17;
 const RECENT_BYTES: u32 = 18;
 const GAPS: u32 = 19;
+const IS_CARRIED: u32 = 20;
 
 /// The payloads from which a release's bundle can be rebuilt.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +44,9 @@ pub struct Delivery {
     pub tail: Vec<u8>,
     /// How much of the log's end a typical device lacks. A one-way link plans by it.
     pub recent_bytes: Option<u64>,
+    /// Whether devices have carried the payloads since a rollout, and so lack only the statement.
+    #[serde(skip)]
+    pub is_carried: bool,
 }
 
 /// Some recent version, whole and compressed.
@@ -66,8 +70,8 @@ pub struct Gap {
 impl Delivery {
     /// A delivery with no gaps, whose segments hold only steps.
     pub fn new(checkpoint: Checkpoint, log_start: u64, segments: Vec<PayloadSpec>) -> Self {
-        let (opens_with_checkpoint, gaps, tail, recent_bytes) = Default::default();
-        Self { checkpoint, log_start, segments, opens_with_checkpoint, gaps, tail, recent_bytes }
+        let (opens_with_checkpoint, gaps, tail, recent_bytes, is_carried) = Default::default();
+        Self { checkpoint, log_start, segments, opens_with_checkpoint, gaps, tail, recent_bytes, is_carried }
     }
 
     /// Where the log ends, which is where the next step will go. It never falls from one release to the next.
@@ -170,6 +174,7 @@ impl Delivery {
         fields.put(OPENS_WITH_CHECKPOINT, self.opens_with_checkpoint.then_some(()));
         fields.put(RECENT_BYTES, self.recent_bytes);
         fields.put(GAPS, Some(&self.gaps).filter(|gaps| !gaps.is_empty()));
+        fields.put(IS_CARRIED, self.is_carried.then_some(()));
     }
 
     /// Reads the rest of a body, and returns the fields that are not the delivery's.
@@ -181,6 +186,7 @@ impl Delivery {
             gaps: fields.take(GAPS)?.unwrap_or_default(),
             tail: fields.take(TAIL)?.unwrap_or_default(),
             recent_bytes: fields.take(RECENT_BYTES)?,
+            is_carried: fields.take::<()>(IS_CARRIED)?.is_some(),
             ..Self::new(checkpoint, log_start, segments)
         };
         Ok((delivery, fields))

@@ -156,6 +156,7 @@ impl<'a> Site<'a> {
         let ((mut delivery, added), arrives) = rayon::join(|| material.code(earlier, self.mtu), arrives);
         if let Some(start) = start {
             delivery.tail = start.tail(&material);
+            delivery.is_carried = start.step.is_empty() && self.recent.first().is_some_and(|it| it.rollout.is_some());
             delivery.recent_bytes = Some(if start.patch_bytes() == 0 { 0 } else { self.recent_bytes(&material) });
         }
         let limit = |job_bytes| memory::limit_for(job_bytes).max(SMALLEST_LIMIT_BYTES).next_multiple_of(1_000_000);

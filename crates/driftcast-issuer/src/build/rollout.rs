@@ -38,7 +38,10 @@ pub(crate) fn build_rollout(
         None
     };
     let start = start.unwrap_or_else(|| Start::new(built.delivery.clone(), material, general.clone(), staged));
-    Some([built, site.build_on(Some(start), staged, progress)?.0])
+    let (mut staged, _) = site.build_on(Some(start), staged, progress)?;
+    // It speaks for the whole statement.
+    built.delivery.is_carried = std::mem::take(&mut staged.delivery.is_carried);
+    Some([built, staged])
 }
 
 impl Site<'_> {

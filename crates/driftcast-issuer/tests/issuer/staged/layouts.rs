@@ -33,7 +33,7 @@ fn a_release_that_has_the_staged_change_goes_on_from_it_even_after_a_halt() {
         for (changed, scene) in Scene::all().filter(|(changed, _)| *changed > 200) {
             let rollout = scene.stage(&scene.staged);
             if is_halted {
-                scene.rig.issuer.halt(&class(LIST), false, scene.rig.tick()).unwrap();
+                scene.halt();
             }
             let next = scene.rig.publish_urgent(LIST, &revoking(&scene.staged, 40));
             assert!(steps(rollout.staged().unwrap(), &next).is_some_and(|bytes| bytes < 100), "{changed}");
@@ -74,7 +74,7 @@ fn no_position_ever_names_two_bytes_and_every_device_follows() {
                     general = bundle;
                     scene.promote(Audience::EVERYONE)
                 }
-                (1, Some(_)) => scene.rig.issuer.halt(&class(LIST), false, scene.rig.tick()).unwrap().release,
+                (1, Some(_)) => scene.halt(),
                 (2, _) => {
                     general = next;
                     scene.rig.publish_urgent(LIST, &general)

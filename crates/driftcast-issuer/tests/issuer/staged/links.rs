@@ -4,6 +4,7 @@ use driftcast_core::Bytes;
 use driftcast_core::mirror::Head;
 use driftcast_core::node::{Config, LinkConfig, LinkKind};
 use driftcast_core::statement::Audience;
+use driftcast_core::wire;
 
 use super::{LIST, STAGE, Scene, canary_config, revoking, runs};
 use crate::support::noise;
@@ -137,6 +138,25 @@ fn a_staged_rewrite_takes_no_airtime_from_a_young_revocation_and_comes_afterward
     });
     println!("{plain} bytes become {beside}");
     assert!(beside <= plain * 5 / 4);
+}
+
+#[test]
+fn a_short_pass_of_a_beam_brings_a_widening_a_promotion_or_a_halt_to_those_who_carry_the_bytes() {
+    for audience in [Some("group:canary,group:second".parse().unwrap()), Some(Audience::EVERYONE), None] {
+        let scene = Scene::new(300_000, 300_000);
+        scene.stage(&scene.staged);
+        let second = Config { groups: ["second".parse().unwrap()].into(), ..canary_config() };
+        let (config, bundle) =
+            if audience.is_some() { (second, &scene.staged) } else { (canary_config(), &scene.general) };
+        let mut device = scene.device(config);
+        scene.update(&mut device);
+        let release = audience.map_or_else(|| scene.halt(), |audience| scene.promote(audience));
+        let (mut relay, _feed) = Station::relay(&scene.rig);
+        let [sent, _] = relay.meet(&mut device, BEAM);
+        let head = &wire::statement_frames(release.statement(), BEAM.mtu).unwrap()[0];
+        let repeats = sent.iter().filter(|frame| frame.starts_with(head)).count() as u64;
+        assert!(runs(&device, bundle) && repeats > BEAM.seconds / 5, "{repeats} repeats");
+    }
 }
 
 #[test]

@@ -55,6 +55,10 @@ impl Scene {
         self.rig.issuer.promote(&class(LIST), audience, self.rig.tick()).unwrap().release
     }
 
+    fn halt(&self) -> Release {
+        self.rig.issuer.halt(&class(LIST), false, self.rig.tick()).unwrap().release
+    }
+
     fn device(&self, config: Config) -> Station {
         let (disk, paths, trust) = (FakeDisk::new(1), Paths::beside("/device"), self.rig.trust());
         Store::enrol(&disk, &paths, &trust).unwrap();

@@ -48,6 +48,12 @@ const OPENING_LAGS: u64 = 4;
 /// Whoever misses one root of a chain waits for the whole chain to come round, so each is sent this many times in a row.
 const ROOT_REPEATS: usize = 2;
 
+/// A statement that widens or ends a rollout is all that most listeners lack. So for this long it shares what revocations
+/// have, with this part of the weight of one of its own age, up to the share that repeats it this often.
+const VERDICT_S: f64 = HOUR_S;
+const VERDICT_PART: f64 = 0.25;
+const VERDICT_WAIT_S: f64 = 2.0;
+
 /// What a schedule must know of its link.
 #[derive(Clone, Copy)]
 pub struct Terms<'a> {
@@ -192,7 +198,7 @@ impl<'a> DemandBuilder<'a> {
         let Some(staged) = general.staged() else { return };
         let step_bytes = staged.offset_of(general.tip()).map(|offset| staged.log_len() - offset);
         let is_dear = step_bytes.unwrap_or(typical_bytes(staged)) > self.config.bytes_in(DEAR_US);
-        if !(is_dear && self.urgency.newest_s < shares::PROMISE_S) {
+        if !(is_dear && self.urgency.has_young_revocation()) {
             self.add_release(staged, Role::Staged(step_bytes));
         }
     }
@@ -239,6 +245,13 @@ impl<'a> DemandBuilder<'a> {
         let (weight, least_wait_s) = (part * self.urgency.weight(age_s)?, least_wait_s(age_s));
         let is_pressing = self.urgency.is_newest(age_s) && part > PASSED_PART;
         Some(Group { lack: Lack::Revocation, weight, least_wait_s, is_pressing, ..BACKLOG })
+    }
+
+    /// Those who lack only a statement of this age. They take nothing from a revocation that is within its promised time.
+    fn verdict(&self, age_s: f64) -> Option<Group> {
+        let weight = (VERDICT_PART * self.urgency.lackers(age_s)).min(1.0);
+        let group = Group { lack: Lack::Revocation, weight, least_wait_s: VERDICT_WAIT_S, ..BACKLOG };
+        (age_s < VERDICT_S && !self.urgency.has_young_revocation()).then_some(group)
     }
 
     fn add_release(&mut self, release: &Release, role: Role) {
@@ -318,8 +331,12 @@ impl<'a> DemandBuilder<'a> {
             return;
         }
         // An empty bundle needs no payload, and nor does a return to a version that devices have.
+        let verdict = self.verdict(age_s).filter(|_| release.is_carried);
         if release.len == 0 || typical_bytes == 0 {
-            self.add(alone(), urgent.into_iter().chain([typical]).filter(is_served));
+            self.add(alone(), urgent.into_iter().chain(verdict).chain([typical]).filter(is_served));
+        } else if release.is_carried && age_s < NEWS_S && is_served(&typical) {
+            let urgent = urgent.filter(|_| release.decision() == release.urgent);
+            self.add(alone(), urgent.or(verdict).into_iter().chain([typical]));
         } else if self.items.len() == count && is_served(&BACKLOG) {
             self.add(alone(), [BACKLOG]);
         }

@@ -2,6 +2,7 @@
 //!
 //! Ages count up to the newest heartbeat, so that a schedule depends neither on this device's clock nor on any other date.
 
+use super::shares::PROMISE_S;
 use crate::node::catalog::Catalog;
 use crate::statement::{Release, Statement};
 use crate::{Timestamp, Version};
@@ -18,7 +19,7 @@ const YIELD_S: f64 = 12.0 * HOUR_S;
 pub struct Urgency<'a> {
     catalog: &'a Catalog,
     /// The age of the newest revocation or young root.
-    pub newest_s: f64,
+    newest_s: f64,
 }
 
 impl<'a> Urgency<'a> {
@@ -37,6 +38,16 @@ impl<'a> Urgency<'a> {
     /// How many lack a revocation of this age for each who lacks the newest. That one stays ahead however old both are.
     pub fn weight(&self, age_s: f64) -> Option<f64> {
         age_s.is_finite().then(|| (1.0 + (age_s - self.newest_s) / (self.newest_s.min(URGENT_S) + SPREAD_S)).powi(-4))
+    }
+
+    /// How many lack any release of this age for each who lacks the newest revocation.
+    pub fn lackers(&self, age_s: f64) -> f64 {
+        ((self.newest_s + SPREAD_S) / (age_s + SPREAD_S)).powi(4)
+    }
+
+    /// Whether a revocation or a root is within its promised time.
+    pub fn has_young_revocation(&self) -> bool {
+        self.newest_s < PROMISE_S
     }
 
     pub fn is_newest(&self, age_s: f64) -> bool {
