@@ -80,7 +80,14 @@ fn a_canary_with_little_room_or_no_past_still_takes_a_revocation_as_a_patch_afte
             let scene = Scene::new(140_000, changed);
             let config = Config { storage_cap_bytes: 131_072 + room_bytes, ..canary_config() };
             let mut canary = scene.device(config.clone());
-            (!is_new).then(|| scene.update(&mut canary));
+            if !is_new {
+                scene.update(&mut canary);
+            } else if room_bytes == 350_000 {
+                // That is room to patch a bundle, but not to fetch one, even with no rollout.
+                Station::relay(&scene.rig).0.meet(&mut canary, WIRE);
+                assert_eq!(canary.active(LIST), None);
+                continue;
+            }
             scene.stage(&scene.staged);
             let (mut relay, feed) = Station::relay(&scene.rig);
             relay.meet(&mut canary, WIRE);
