@@ -22,12 +22,12 @@ import cases
 SEEDS = [1, 2, 3]
 
 
-def run(lab: Path, job: tuple[str, int, dict[str, Any]]) -> bool:
-    name, seed, ceilings = job
+def run(lab: Path, job: tuple[str, int, dict[str, float], dict[str, Any]]) -> bool:
+    name, seed, size, ceilings = job
     case = dataclasses.replace(cases.CASES[name], **ceilings)
     began = time.monotonic()
     with tempfile.TemporaryDirectory() as work:
-        scenario, out = cases.make(name, Path(work), seed), Path(work, "out")
+        scenario, out = cases.make(name, Path(work), seed, **size), Path(work, "out")
         # Stopping once every device has every bundle changes no score, but a flood is judged by its totals.
         early = [] if case.signature_checks else ["--stop-early"]
         done = subprocess.run([lab, "sim", scenario, "--out", out, *early], capture_output=True, text=True, check=False)
@@ -54,9 +54,10 @@ def main() -> int:
     for name in args.only or listed | cases.CASES:
         ceilings = dict(listed.get(name, {}))
         seeds, is_long = ceilings.pop("seeds", SEEDS), ceilings.pop("is_long", False)
+        size = {key: ceilings.pop(key) for key in ("scale", "hours") if key in ceilings}
         if args.short:
             seeds = [] if is_long else seeds[:1]
-        jobs += [(name, seed, ceilings) for seed in seeds]
+        jobs += [(name, seed, size, ceilings) for seed in seeds]
     # The cases run in virtual time, so they give way to tests, which do not.
     os.nice(19)
     with ProcessPoolExecutor() as pool:
