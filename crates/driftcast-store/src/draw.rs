@@ -1,10 +1,11 @@
 //! The device's draw. There is a copy beside the floor and one in the data, so that it outlives the loss of either.
 
 use std::io;
+use std::path::PathBuf;
 
 use driftcast_format::statement::Draw;
 
-use crate::disk::{Access, Disk, if_present, if_syncable, parent};
+use crate::disk::{Access, Disk, Entry, if_present, if_syncable, parent};
 use crate::paths::Paths;
 use crate::sealed::{self, Sealed};
 
@@ -34,6 +35,17 @@ pub(crate) fn keep(disk: &dyn Disk, paths: &Paths, fresh: Draw) -> io::Result<Dr
         disk.replace(path, sealed::seal(format!("{}\n", u64::from(draw)).as_bytes()), Access::Public)?;
     }
     Ok(draw)
+}
+
+/// Whether a store with these files has drawn.
+pub(crate) fn is_among(files: &[(PathBuf, Entry)], paths: &Paths) -> bool {
+    let copies = paths.draw_copies();
+    files.iter().any(|(path, _)| copies.contains(path))
+}
+
+/// Makes a lost copy again from the other. A failure loses nothing while that one stands, and each start tries again.
+pub(crate) fn mend(disk: &dyn Disk, paths: &Paths) {
+    let _ = saved_draw(disk, paths).map(|saved| keep(disk, paths, saved));
 }
 
 /// Removes both copies, so that each device that is made from an image draws for itself.

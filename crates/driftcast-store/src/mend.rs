@@ -7,9 +7,9 @@ use crate::copies::{Found, Making};
 use crate::disk::{Access, Disk, if_present, temp_path};
 use crate::error::StoreError;
 use crate::floor::FloorRecord;
-use crate::locked;
 use crate::open::{all_files, copy_roots, read_marker};
 use crate::store::{State, Store, is_out_of_room};
+use crate::{draw, locked};
 
 /// More than both copies of a floor take, with a file system's rounding.
 const PROBE_BYTES: usize = 64_000;
@@ -20,7 +20,7 @@ impl Store {
     pub(crate) fn mend_files(&self) -> io::Result<bool> {
         self.drop_lost_locks(&mut locked(&self.state))?;
         // Under the lock, since files that appear could otherwise be another process's.
-        self.notice_changes(&mut *self.begin_removal()?)?;
+        let has_drawn = self.notice_changes(&mut *self.begin_removal()?)?;
         let mut state = self.begin()?;
         let found = self.read_floor(&mut state)?;
         self.disk.sync_dir_if_changed(&self.paths.active_dir())?;
@@ -30,6 +30,9 @@ impl Store {
             self.save_floor(&mut state)?;
         }
         state.floor.trust().iter().for_each(|trust| copy_roots(&self.disk, &self.paths, trust));
+        if has_drawn {
+            draw::mend(&self.disk, &self.paths);
+        }
         Ok(std::mem::take(&mut state.has_lost_cache))
     }
 
@@ -42,8 +45,8 @@ impl Store {
         Ok(())
     }
 
-    /// Leaves it to [`Self::begin`] to make what is missing.
-    fn notice_changes(&self, state: &mut State) -> io::Result<()> {
+    /// Leaves it to [`Self::begin`] to make what is missing. Returns whether there is a copy of a draw.
+    fn notice_changes(&self, state: &mut State) -> io::Result<bool> {
         let (disk, paths) = (&self.disk, &self.paths);
         let files = all_files(disk, paths)?;
         let (vanished, appeared) = disk.recount(&files);
@@ -53,7 +56,7 @@ impl Store {
         state.has_lost_cache |= vanished.iter().any(|path| path.starts_with(paths.cache_dir()));
         let has_dir = |dir| files.iter().any(|(path, entry)| path == dir && entry.is_dir);
         state.is_laid_out &= paths.subdirs().iter().all(has_dir) && read_marker(disk, paths)?.is_some();
-        Ok(())
+        Ok(draw::is_among(&files, paths))
     }
 
     /// Reads the copies, and takes in any floor that this process has not seen, as on storage that was mounted late.

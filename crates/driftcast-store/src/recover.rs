@@ -14,11 +14,11 @@ use crate::copies::{Found, Making};
 use crate::disk::{Disk, Entry, if_present, if_syncable, parent, temp_path};
 use crate::error::{StoreError, cannot};
 use crate::floor::{FloorRecord, Mark};
-use crate::locked;
 use crate::open::copy_roots;
 use crate::patience::Patience;
 use crate::sealed::patiently;
 use crate::store::{SPARE_CLOCK, Store, is_out_of_room};
+use crate::{draw, locked};
 
 impl Store {
     pub(crate) fn recover(
@@ -43,6 +43,9 @@ impl Store {
         self.heal_floor(found, &floor, is_writable)?;
         if is_writable {
             copy_roots(&self.disk, &self.paths, &recovered.trust);
+            if draw::is_among(files, &self.paths) {
+                draw::mend(&self.disk, &self.paths);
+            }
         }
 
         let releases: Vec<Release> = floor.releases(&recovered.trust).collect();

@@ -100,7 +100,13 @@ fn a_draw_is_made_for_the_first_stage_outlives_either_directory_and_is_left_out_
     import(&truck, &parcel);
     fs::remove_dir_all(&truck.data).unwrap();
     import(&fleet.device("truck"), &parcel);
-    assert_eq!((copies(), truck.active("list").unwrap()), (drawn, bundle));
+    assert_eq!((copies(), truck.active("list").unwrap()), (drawn.clone(), bundle));
+
+    succeeds(fleet.issuer("rollback").arg("list"));
+    import(&truck, &export(&fleet, "halt"));
+    fs::remove_dir_all(Paths::beside(&truck.data).floor).unwrap();
+    truck.start(&[udp(address(), &[])]).stop();
+    assert_eq!(copies(), drawn);
     succeeds(truck.command("adopt").arg("--image"));
     assert_eq!(copies(), [None, None]);
 }
