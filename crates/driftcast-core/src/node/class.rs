@@ -43,6 +43,8 @@ pub struct Class {
     /// The highest version that has been the newest or rumoured. A new root must not bring back a rollout below it.
     highest_heard: Version,
     verdict: Option<Verdict>,
+    /// On a device without its floor: the superseded general releases whose staged ones it may have had.
+    maybe_passed: Vec<Version>,
     /// The releases below the newest that bring an urgent version which the device lacks.
     pub in_between: InBetween,
     /// Set if the node only relays the class.
@@ -133,6 +135,7 @@ impl Class {
             newest: None,
             highest_heard: Version::NONE,
             verdict: None,
+            maybe_passed: Vec::new(),
             in_between: InBetween::new(takes),
             history: History::default(),
             shortcut: None,
@@ -205,7 +208,8 @@ impl Class {
     pub fn is_eligible(&self, release: &Release) -> bool {
         let is_for_device = match release.is_staged() {
             true => self.due() == Some(release) || self.lost() == Some(release),
-            false => self.standing() != Some(Standing::SkipsGeneral) || !self.is_of_newest(release),
+            false if self.is_of_newest(release) => self.standing() != Some(Standing::SkipsGeneral),
+            false => !self.maybe_passed.contains(&release.version),
         };
         is_for_device && release.version > self.active_version() && self.admits(release)
     }

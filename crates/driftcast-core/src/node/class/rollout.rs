@@ -52,6 +52,10 @@ pub struct Circumstances<'a> {
     pub progress_at: Uptime,
 }
 
+fn is_in_audience(release: &Release, config: &Config) -> bool {
+    release.rollout_terms().is_some_and(|terms| terms.audience.includes(config.draw, &config.groups))
+}
+
 impl Class {
     /// The staged release of the newest statement. Every device carries it, whether or not it may activate it.
     pub fn staged(&self) -> Option<&Release> {
@@ -104,6 +108,11 @@ impl Class {
     /// Works out the [standing](Self::standing). Returns when time alone may change it.
     pub fn judge_rollout(&mut self, given: &Circumstances<'_>) -> Option<Uptime> {
         self.highest_heard = self.highest_heard.max(self.rumoured.unwrap_or_default());
+        self.maybe_passed.clear();
+        if !given.has_floor {
+            let doubted = self.candidates().filter(|general| is_in_audience(general, given.config));
+            self.maybe_passed = doubted.map(|general| general.version).collect();
+        }
         let before = self.verdict.take();
         let staged =
             self.staged().filter(|it| self.takes && self.admits(it) && !self.work.broken.contains(&it.version))?;
@@ -124,7 +133,7 @@ impl Class {
         let had = || self.bounds.iter().filter(|bound| bound.is_staged() && bound.sha256 == staged.sha256);
         // Only a new decision leads away from one that was active, so the terms are not tested twice.
         if !had().any(|bound| bound.place().id() == staged.place().id()) {
-            if !terms.audience.includes(config.draw, &config.groups) {
+            if !is_in_audience(staged, config) {
                 return None;
             }
             // A later statement may have ended the rollout. It may also be a widening, which must drop no device.
