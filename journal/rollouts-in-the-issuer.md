@@ -68,3 +68,5 @@ first 5 s or before the date, it signs the cancelled bundle. Devices refuse that
 - While the clock is behind the staged version, a widening and a halt after a restore get the same version and general hash, and so one
   id. The widening passed for a repeat of the halt, and the audience stayed. A repeat must now have the same date and urgent version.
 - The audit refused an honest export, since it did not read the rollout back from the statement.
+- A passing leap of the wall clock made the daemon sign a scheduled bundle early. Without a time service, it now goes by its lowest
+  reading, carried on by the uptime. A slow clock that is set right then makes it late, until it is restarted, and it warns of that.

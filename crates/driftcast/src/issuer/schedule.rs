@@ -4,19 +4,37 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
-use driftcast_core::Timestamp;
 use driftcast_core::node::Node;
+use driftcast_core::{Now, Timestamp};
 use driftcast_issuer::{Due, Issuer, Publication};
 use tracing::{info, warn};
 
 use super::now;
-use crate::daemon::Handle;
+use crate::daemon::{Clock, Handle};
 
 /// The wall clock may step, so no wait for a date is longer. A look asks only the relay, and costs a bucket nothing.
 const LOOK_PERIOD: Duration = Duration::from_secs(1);
 /// How long a release that was not signed waits for its next try, and how long a daemon listens before its first.
 /// A restored snapshot may look intact, and then only a neighbour can tell of a cancellation.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// A smaller lead of the wall clock is not worth a warning.
+const LEAP_MS: i64 = 5_000;
+
+/// The lowest reading of the wall clock, carried on by the uptime, so that a leap forward brings no date nearer.
+/// Only a time service can move it ahead.
+#[derive(Default)]
+struct SteadyTime {
+    /// The time at which the uptime was zero.
+    start_ms: Option<i64>,
+}
+
+impl SteadyTime {
+    fn read(&mut self, now: Now) -> Timestamp {
+        let uptime_ms = (now.uptime.0 / 1000) as i64;
+        let earlier = self.start_ms.filter(|_| !now.wall_trusted).unwrap_or(i64::MAX);
+        Timestamp::from_unix_ms(*self.start_ms.insert(earlier.min(now.wall_ms - uptime_ms)) + uptime_ms)
+    }
+}
 
 /// For an issuer that has no daemon. A failure here must not keep the rest from being exported.
 pub(super) fn sign_due(issuer: &Issuer) {
@@ -28,10 +46,20 @@ pub(super) fn sign_due(issuer: &Issuer) {
 /// Starts a thread that ends with the relay.
 pub(super) fn keep(issuer: Issuer, relay: Handle) -> Result<()> {
     thread::Builder::new().name("schedule".into()).spawn(move || {
-        let mut told = Vec::new();
+        let (mut told, mut clock, mut steady, mut was_held) =
+            (Vec::new(), Clock::default(), SteadyTime::default(), false);
+        steady.read(clock.now());
         thread::sleep(PATIENCE);
         while let Ok(dates) = relay.with_node(|node, _| dates(node)) {
-            let time = now();
+            let time = steady.read(clock.now());
+            let is_held = dates.iter().any(|date| *date <= now() && date.unix_ms() - time.unix_ms() > LEAP_MS);
+            if is_held && !was_held {
+                warn!(
+                    "a scheduled release waits, since the clock has leapt past its date. If the clock is right, run \
+                     `driftcast issuer promote` or restart this daemon"
+                );
+            }
+            was_held = is_held;
             let is_due = dates.iter().any(|date| *date <= time);
             if is_due {
                 // The other threads report a store that cannot be read.
@@ -44,7 +72,7 @@ pub(super) fn keep(issuer: Issuer, relay: Handle) -> Result<()> {
                     .for_each(|it| warn!("a scheduled release waits: {it}"));
                 told = troubles;
             }
-            let until = |date: &Timestamp| Duration::from_millis(date.0.saturating_sub(now().0).saturating_mul(10));
+            let until = |date: &Timestamp| Duration::from_millis(date.0.saturating_sub(time.0).saturating_mul(10));
             let waits = dates.iter().filter(|date| **date > time).map(until);
             thread::sleep(waits.fold(if is_due { PATIENCE } else { LOOK_PERIOD }, Duration::min));
         }
@@ -60,4 +88,24 @@ fn dates(node: &Node) -> Vec<Timestamp> {
 
 fn describe(Publication { release, .. }: &Publication) -> String {
     format!("the date of {} has come, so its scheduled bundle is now version {}", release.class, release.version)
+}
+
+#[cfg(test)]
+mod tests {
+    use driftcast_core::Uptime;
+
+    use super::*;
+
+    #[test]
+    fn a_leap_forward_counts_only_with_a_time_service_and_a_step_back_always() {
+        let mut steady = SteadyTime::default();
+        let mut read_s = |uptime_s: u64, wall_s: i64, wall_trusted| {
+            steady.read(Now { uptime: Uptime(uptime_s * 1_000_000), wall_ms: wall_s * 1000, wall_trusted }).0 / 100
+        };
+        assert_eq!(read_s(10, 1000, false), 1000);
+        assert_eq!(read_s(20, 90_000, false), 1010);
+        assert_eq!(read_s(30, 500, false), 500);
+        assert_eq!(read_s(40, 2000, true), 2000);
+        assert_eq!(read_s(50, 90_000, false), 2010);
+    }
 }
