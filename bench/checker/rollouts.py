@@ -15,7 +15,7 @@ from .office import ROLLED
 from .operators import GROUPS, Operator
 from .orders import EVERYONE, PROMOTE, STAGE, STAGED_STEP, due_release
 from .record import Event
-from .remote import BUDGETS, LISTENERS, RemoteRun
+from .remote import BUDGETS, LISTENERS, READERS, WRITERS, RemoteRun
 from .run import CONTACT_S, UNHURT, Run
 
 STAGED, SCHEDULED, BOTH, CANCELLED = ROLLED
@@ -163,4 +163,7 @@ class RolloutRun(Run):
 
 
 class RemoteRolloutRun(RolloutRun, RemoteRun):
-    """The same, out on the road."""
+    def takers(self, cls: str) -> list[Device]:
+        """An earlier build writes no mirror, so its readers have no holder until the writers are upgraded."""
+        has_mirror = all(device.program != self.site.earlier for device in self.devices if device.name in WRITERS)
+        return [device for device in super().takers(cls) if has_mirror or device.name not in READERS]
