@@ -36,6 +36,7 @@ const DELEGATED_CLASS: &str = "badges";
 /// The site of a thief, who has the online keys and writes to the bucket.
 pub const THIEF: usize = SITES + 1;
 const GROUP: &str = "depot";
+const STAGES: [&str; 4] = ["5%", "50%", "group:depot", "100%"];
 const SECOND_MS: i64 = 1000;
 const DAY_MS: i64 = 86_400 * SECOND_MS;
 
@@ -80,6 +81,11 @@ pub enum Step {
     },
     /// Restarts a device with a hardware clock, which stays right when the wall clock is set.
     FitClock(usize),
+    /// A device is without power for this long.
+    Sleep {
+        device: usize,
+        ms: i64,
+    },
     /// A contact from the first to the second that is too short for any payload.
     Tell(Who, Who),
     /// Starts a slow publication, which commits at the site's next [`Step::Finish`].
@@ -177,7 +183,11 @@ pub fn draw_rollouts(seed: u64) -> Vec<Step> {
     let mut rng = Rng::with_seed(!seed);
     let mut steps = draw_among(seed, (0..rng.u8(..4)).fold(u16::MAX, |kinds, _| kinds & rng.u16(..)));
     let mut rest = steps.split_off(1);
-    (0..3).for_each(|_| scatter(&mut rest, rollout, &mut rng));
+    for _ in 0..rest.len() / 10 {
+        let at = rng.usize(..=rest.len());
+        rest.splice(at..at, episode(&mut rng));
+    }
+    scatter(&mut rest, rollout, &mut rng);
     [steps, rest].concat()
 }
 
@@ -236,13 +246,36 @@ fn delegated(rng: &mut Rng) -> Step {
     }
 }
 
+/// A rollout reaches a device, is changed, and meets its date. Steps that are drawn apart seldom get so far.
+fn episode(rng: &mut Rng) -> [Step; 7] {
+    let (site, class, number) = (site(rng), 0, rng.usize(..DEVICES));
+    let (issuer, device, urgent) = (Who::Site(site), Who::Device(number), rng.bool());
+    let changes = [
+        Step::Promote { site, class, to: pick(rng, &STAGES[1..]) },
+        Step::Halt { site, class, urgent },
+        Step::Publish { site, class, urgent, again: false },
+        Step::Rotate { site },
+        Step::Revoke { site, overrule: urgent },
+        Step::BackUp(issuer),
+    ];
+    [
+        if rng.bool() { Step::FitClock(number) } else { routine(rng) },
+        Step::Stage { site, class, to: pick(rng, &STAGES), in_ms: rng.bool().then_some(40 * SECOND_MS) },
+        Step::Meet(issuer, device),
+        pick(rng, &changes),
+        Step::Tell(issuer, device),
+        if rng.bool() { Step::Sleep { device: number, ms: pick(rng, &[0, 120 * SECOND_MS]) } } else { routine(rng) },
+        Step::Pass { ms: 61 * SECOND_MS },
+    ]
+}
+
 fn rollout(rng: &mut Rng) -> Step {
     let (site, class) = match rng.u8(..10) {
         0 => (DELEGATE, CLASSES.len()),
         1 => (THIEF, 0),
         _ => (site(rng), usize::from(rng.u8(..5) == 0)),
     };
-    let (to, device) = (pick(rng, &["5%", "50%", "group:depot", "100%"]), rng.usize(..DEVICES));
+    let (to, device) = (pick(rng, &STAGES), rng.usize(..DEVICES));
     let in_ms = pick(rng, &[9 * SECOND_MS, 31 * SECOND_MS, 100 * SECOND_MS, DAY_MS]);
     match rng.u8(..24) {
         0..5 => Step::Stage { site, class, to, in_ms: (to == "100%" || rng.bool()).then_some(in_ms) },

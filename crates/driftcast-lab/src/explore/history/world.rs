@@ -86,6 +86,10 @@ impl World {
         self.true_ms += STEP_MS;
         match step {
             Step::Pass { ms } => self.true_ms += ms,
+            Step::Sleep { device, ms } => {
+                self.true_ms += ms;
+                self.devices[device].restart(self.true_ms)?;
+            }
             Step::Meet(one, other) => {
                 (0..2).try_for_each(|_| self.give(one, other).and_then(|()| self.give(other, one)))?
             }
@@ -340,7 +344,11 @@ impl World {
         if !self.sites[..SITES].iter().flatten().all(Site::is_shared) {
             self.sites[1] = None;
         }
-        meet_all().try_for_each(|step| self.take(step))?;
+        // A date that comes during the meetings brings one more release.
+        let mut count = usize::MAX;
+        while std::mem::replace(&mut count, self.oracle.publications.len()) != count {
+            meet_all().try_for_each(|step| self.take(step))?;
+        }
 
         let Some(mut site) = self.sites[0].take() else { return Ok(()) };
         let (mut status, lost) = (site.issuer().status()?, site.issuer().mend()?.classes);
