@@ -199,10 +199,11 @@ impl Ledger {
                 continue;
             };
             staged.role = Role::Staged;
-            let (part, began) = (Part { role: Role::General, ..*staged }, world.bundles[staged.place.bundle].due);
+            let (part, mut next) = (Part { role: Role::General, ..*staged }, staged.place.bundle);
             let everyone_ran = world.earlier(part.place.bundle).find(|bundle| {
                 let last = world.places().rfind(|place| place.bundle == *bundle);
-                last.is_some_and(|last| world.is_for_everyone(last) && world.opens(last) <= began)
+                let ended = world.bundles[std::mem::replace(&mut next, *bundle)].due;
+                last.is_some_and(|last| world.is_for_everyone(last) && world.opens(last) <= ended)
             });
             let mut allowed =
                 world.earlier(part.place.bundle).filter(|it| Some(*it) == everyone_ran || is_shaken(world));
