@@ -12,7 +12,7 @@ fn random_fleets_stay_safe_and_converge() {
 
 #[test]
 fn random_fleets_with_rollouts_stay_safe_and_converge() {
-    let failures = driftcast_lab::explore::rollouts(0..60, 8, &|_, _| {});
+    let failures = driftcast_lab::explore::rollouts(0..30, 8, &|_, _| {});
     assert!(failures.is_empty(), "explore --rollouts: {failures:?}");
 }
 

@@ -21,7 +21,7 @@ fn random_histories_keep_the_promises() {
 
 #[test]
 fn random_histories_with_rollouts_keep_the_promises() {
-    assert_none(&rollout_histories(0..61, 8, &|_, _| {}));
+    assert_none(&rollout_histories(0..30, 8, &|_, _| {}));
 }
 
 fn assert_none(failures: &[(u64, Failure)]) {

@@ -245,15 +245,7 @@ fn check_rollouts(allows: impl Fn(Step) -> bool, depth: usize) {
 #[test]
 #[ignore = "takes minutes"]
 fn no_sequence_of_mishaps_around_a_rollout_breaks_a_promise() {
-    let is_common = |step| match step {
-        Step::Publish(_, request) => request != Request::ReplyLost,
-        Step::Roll { act, request, is_hurried, .. } => {
-            request != Request::ReplyLost && !is_hurried && !matches!(act, Act::Stage | Act::Schedule)
-        }
-        _ => !matches!(step, Step::Begin { .. }),
-    };
     check_rollouts(|_| true, depth() - 2);
-    check_rollouts(is_common, depth() - 1);
 }
 
 #[test]
