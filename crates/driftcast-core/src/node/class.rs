@@ -454,6 +454,7 @@ impl Class {
     }
 
     pub fn activated(&mut self, release: Release) {
+        self.note_unchanged(&release);
         self.floor = self.floor.max(Some(release.version));
         for failed in [&mut self.work.unpatchable, &mut self.work.broken] {
             failed.retain(|version| *version >= release.version);
@@ -464,7 +465,6 @@ impl Class {
         }
         let former = std::mem::replace(&mut self.bounds, vec![release.clone()]);
         former.into_iter().chain(self.displaced.take()).for_each(|former| self.note_displaced(&former));
-        self.note_unchanged(&release);
         self.active = Some(release);
     }
 }

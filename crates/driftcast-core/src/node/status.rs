@@ -114,7 +114,7 @@ pub struct ClassStatus {
     /// What the release of [`Self::version`] or [`Self::removed_version`] says for Open Policy Agent.
     #[serde(skip)]
     pub opa: Option<OpaClass>,
-    /// An earlier version with the active bundle, if only the steps of rollouts have followed it. A restart forgets it.
+    /// From this version on, only steps of rollouts have come, and the bundle was the same. A restart forgets it.
     #[serde(skip)]
     pub unchanged_since: Option<Version>,
     /// How far fetching a newer version has got.

@@ -36,11 +36,9 @@ impl Active {
         Self { version, sha256: None, bytes: 0, path, file: String::new(), opa: None, unchanged_since: None }
     }
 
-    /// Whether this is still the `file` of that earlier version, to which the steps of rollouts have only given a new number.
-    pub(super) fn only_renumbers(&self, version: Version, file: &str) -> bool {
-        // Each step touches the file, so only its inode stays.
+    /// Whether this is still the bundle of that earlier version, to which the steps of rollouts have only given a new number.
+    pub(super) fn only_renumbers(&self, version: Version) -> bool {
         self.unchanged_since.is_some_and(|since| (since..self.version).contains(&version))
-            && self.file.split(':').next() == file.split(':').next()
     }
 }
 

@@ -94,6 +94,11 @@ impl Class {
 
     /// Sets [`Work::unchanged_since`](super::Work::unchanged_since) for the release that is about to replace the active one.
     pub(super) fn note_unchanged(&mut self, next: &Release) {
+        // A repair keeps its version, and a program may have read the damaged file under that one.
+        if self.floor == Some(next.version) {
+            self.work.unchanged_since = Some(Version(next.version.0.saturating_add(1)));
+            return;
+        }
         let is_only_a_step = |active: &&Release| {
             (active.sha256, active.retires) == (next.sha256, next.retires)
                 && active.rollout_terms().or(next.rollout_terms()).is_some()

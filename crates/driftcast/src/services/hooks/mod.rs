@@ -118,9 +118,8 @@ async fn follow(hook: Program, args: watch::Receiver<HookArgs>, device: Device) 
     loop {
         let active = changes.wait_for(|all| all.contains_key(class)).await.ok()?[class].clone();
         // Otherwise each step of a 5% stage would reload a service on the whole fleet.
-        let still_stands = |last: &&mut HookRecord| {
-            last.state == HookState::Succeeded && active.only_renumbers(last.version, &last.file)
-        };
+        let still_stands =
+            |last: &&mut HookRecord| last.state == HookState::Succeeded && active.only_renumbers(last.version);
         if let Some(last) = last.as_mut().filter(still_stands) {
             (last.version, last.file) = (active.version, active.file.clone());
             keep(&device, class, last);

@@ -151,8 +151,12 @@ fn a_reload_that_joins_a_group_gives_the_staged_bundle_to_the_hook_and_the_api()
 
 #[test]
 fn a_hook_runs_only_for_the_steps_of_a_rollout_that_change_the_bundle() {
+    ["--log=info", "--check=list=true"].into_iter().for_each(hook_runs_only_for_new_bytes);
+}
+
+fn hook_runs_only_for_new_bytes(flag: &str) {
     let rig = Rig::new();
-    let _daemon = rig.start(&["--group=pilot", "--hook=list=sh -c 'cat device/active/list >>hooked'"]);
+    let _daemon = rig.start(&[flag, "--group=pilot", "--hook=list=sh -c 'cat device/active/list >>hooked'"]);
     let settles_on = |printed: String, runs: &str| {
         let version = printed.parse::<Value>().unwrap()["version"].as_u64();
         wait_until("the hook stands for the new version", || {
