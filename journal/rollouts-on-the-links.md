@@ -33,6 +33,8 @@ A staged release has lanes only for what the general one lacks, and is never urg
 - **A promotion is only a statement,** but in a long payload's lane that came round every few minutes. Field 20 marks promotions, widenings and halts, since a relay may
   not have heard the rollout. For an hour such a statement shares the airtime of revocations that are over ten minutes old.
   On `day-real` with seed 4 and four stages of 5%, the trucks' C99 after a promotion fell from 61.3 s to 5.5 s. **Their C99 for revocations rose from 3.92 s to 4.14 s.**
+  With `VERDICT_S` at 0 the statement has only a routine lane. Seeds 4 and 5 then gave 17.7 and 12.0 s for promotions, and 4.11 and 4.29 s for revocations.
+  At an hour they gave 5.54 and 4.86 s, and 4.14 and 4.48 s. So the sharing cost revocations 0.11 s on average, which two seeds cannot tell from chance.
 - **A small bundle's staged step is slower than a plain one:** a C50 of 96 to 150 s against 25 s, for 3.5 KB of 100 KB in a simulated fleet that has only a beam. A plain step rides in the stream that newcomers
   need anyway. In a rollout they need the general stream, so the step has only a lane of its own.
 
