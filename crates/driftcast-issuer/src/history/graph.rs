@@ -90,7 +90,8 @@ impl<'a> Graph<'a> {
         let missing = trusted().map(Mark::urgent).filter(|version| !urgent().any(|it| it.id().version == *version));
         for version in missing.filter(|version| *version != Version::NONE).collect::<BTreeSet<_>>() {
             let heirs = || trusted().filter(|mark| mark.urgent() == version);
-            let is_named = ancestry.named.iter().any(|id| id.version == version);
+            // A routine ancestor may have the same version, if a copy of the issuer made the urgent decision.
+            let is_named = head.urgent() >= version && ancestry.named.iter().any(|id| id.version == version);
             if is_named || heirs().any(is_included) || ancestry.hides(version, version) {
                 found.push((
                     self.date_of(version, Timestamp(version.counter()), &is_trusted),

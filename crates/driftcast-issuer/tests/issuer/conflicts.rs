@@ -342,3 +342,16 @@ fn a_lost_floor_counts_as_a_restore_if_only_the_trust_file_lists_the_machines_he
     first.disk.remove_tree(&first.paths.floor);
     assert!(first.issuer.status().unwrap().is_restored);
 }
+
+#[test]
+fn a_routine_release_with_the_version_of_a_copys_revocation_does_not_pass_for_it() {
+    let (rig, [v1, deny, heir, same, later]) = (Rig::new(1), versions());
+    rig.issuer.publish(&class("list"), v1, false, Timestamp(2 * rig.tick().0)).unwrap();
+    let copy = rig.stolen();
+    let (revoked, heir) = (copy.publish_urgent("list", &deny), copy.publish("list", &heir));
+    rig.clock.set(copy.tick());
+    assert_eq!(rig.publish("list", &same).version, revoked.version);
+    rig.publish("list", &later);
+    rig.hear(&heir);
+    assert_eq!(conflict(&rig).unwrap().winner.unwrap().sha256_start, heir.sha256[..8]);
+}
