@@ -232,3 +232,19 @@ fn a_delegate_is_left_with_no_conflict_in_a_class_that_it_cannot_sign() {
     let forget = [Meet(Who::Site(DELEGATE), TRUCK), Rebuild { site: 0, from_old_trust: true }, Rotate { site: 0 }];
     holds(&[&leap[..], &forget].concat());
 }
+
+const STAGE: Step = Stage { site: 0, class: 0, to: "5%", in_ms: None };
+
+#[test]
+fn a_widening_drops_no_truck_and_a_revocation_of_keys_strands_none() {
+    holds(&[PUBLISH, STAGE, MEET, Promote { site: 0, class: 0, to: "50%" }, Tell(ISSUER, TRUCK)]);
+    holds(&[PUBLISH, STAGE, MEET, Revoke { site: 0, overrule: false }, MEET]);
+}
+
+#[test]
+fn a_truck_that_sleeps_through_a_date_activates_the_bundle_unless_it_has_heard_a_cancellation() {
+    let schedule = [FitClock(0), PUBLISH, Stage { site: 0, class: 0, to: "5%", in_ms: Some(600_000) }, MEET];
+    for news in [&[][..], &[PUBLISH, Tell(ISSUER, TRUCK)]] {
+        holds(&[&schedule[..], news, &[Sleep { device: 0, ms: 700_000 }]].concat());
+    }
+}
