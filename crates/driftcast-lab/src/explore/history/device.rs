@@ -197,6 +197,12 @@ impl Device {
         let shown: BTreeSet<_> = found.active.iter().map(|it| it.class.clone()).collect();
         require(self.must_keep.is_subset(&shown), "durable", || format!("{} has lost an activation", self.name))?;
         let was_shown = std::mem::replace(&mut self.must_keep, shown);
+        for (class, version) in std::mem::take(&mut self.machine.activated) {
+            let newest = self.machine.node().newest_releases().find(|it| it.class == class);
+            if let Some((release, place)) = newest.and_then(|newest| newest.at(version).zip(oracle.identify(newest))) {
+                self.member.check_shown(&self.name, &release, place, true_ms, oracle)?;
+            }
+        }
         self.machine.contents.data.held.clear();
         for (class, status) in &status.classes {
             let (name, active) = (format!("{}: {class}", self.name), found.active.iter().find(|it| it.class == *class));

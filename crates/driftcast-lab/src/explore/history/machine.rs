@@ -4,10 +4,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Result;
-use driftcast_core::node::{Config, Node};
+use driftcast_core::node::{Config, Event, Node};
 use driftcast_core::parcel::Parcel;
 use driftcast_core::statement::Trust;
-use driftcast_core::{Boot, Now, Uptime};
+use driftcast_core::{Boot, ClassName, Now, Uptime, Version};
 use driftcast_store::{Disk, FakeDisk, Paths, Snapshot, Store, settle};
 
 use super::Parts;
@@ -28,6 +28,8 @@ pub(super) struct Machine<T> {
     pub has_hardware_clock: bool,
     pub contents: Contents<T>,
     pub backup: Option<Backup<T>>,
+    /// Each activation since the last audit, as some last only a moment.
+    pub activated: Vec<(ClassName, Version)>,
     running: Option<(Node, Store)>,
     booted_ms: i64,
 }
@@ -51,6 +53,7 @@ impl<T: Clone + Default> Machine<T> {
             has_hardware_clock: false,
             contents,
             backup: None,
+            activated: Vec::new(),
             running: None,
             booted_ms: 0,
         }
@@ -88,7 +91,11 @@ impl<T: Clone + Default> Machine<T> {
         if let Some((node, store)) = &mut self.running {
             node.wake(now);
             settle(node, store, now);
-            while node.poll_event().is_some() {}
+            while let Some(event) = node.poll_event() {
+                if let Event::Activated { class, version } = event {
+                    self.activated.push((class, version));
+                }
+            }
         }
     }
 
