@@ -33,5 +33,8 @@ beam for over 5 s without getting the statement. [The beam now repeats it](rollo
 |---|---|---|---|---|---|
 | 4 | 3.71 | 4.11 | 4.14 | 17.7 | 5.54 |
 | 5 | 4.23 | 4.29 | 4.48 | 12.0 | 4.86 |
+| 8 | not run | 4.19 | 3.93 | 13.8 | 8.40 |
+| Mean | | 4.20 | 4.18 | 14.5 | 6.27 |
 
-Seeds 1, 2, 3 and 6, and a run of 24 hours, were stopped because they took too long.
+So the hour stays: it costs revocations nothing that three seeds can show. A promotion still misses its 5 s.
+Seeds 1, 2, 3, 6 and 7, and a run of 24 hours, were stopped because they took too long.
