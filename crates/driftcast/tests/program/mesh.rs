@@ -93,6 +93,18 @@ fn a_receive_only_device_joins_a_lossy_narrow_stream_late() {
     assert!(frames.lock().unwrap().iter().all(|&(from, len)| from == beam_at && len <= 256));
 }
 
+#[test]
+fn a_beam_to_several_peers_still_sends_routine_releases_after_a_revocation() {
+    let (fleet, peers, maps) = (Fleet::new(), [address(), address(), address()], noise(20_000, 2));
+    fleet.publish_with("revocations", &noise(200, 1), &["--urgent"]);
+    let _issuer = fleet.start_issuer(&[udp_at(1_000_000, address(), &peers) + "&direction=send"]);
+    let truck = fleet.device("truck");
+    let _daemon = truck.start(&[udp(peers[0], &[]) + "&direction=receive"]);
+    truck.wait_for("revocations", &noise(200, 1));
+    fleet.publish("maps", &maps);
+    truck.wait_for("maps", &maps);
+}
+
 /// Gives `device` 60% of the symbols that each block needs, none of which is in `given` already.
 fn give_sixty_percent(holder: &Device, device: &Device, given: Arc<Mutex<BTreeSet<u32>>>) {
     let spec = inspect(&RealDisk, &Paths::beside(&holder.data)).unwrap().state.active[0].checkpoint.payload;

@@ -306,7 +306,10 @@ impl Link {
     }
 
     pub fn is_urgent_due(&self, now: Uptime) -> bool {
-        self.send_at_within(self.allowance.urgent_only()).is_some_and(|at| at <= now)
+        // A beam repeats a revocation for hours, and divides its own airtime. Beams that gave way to each other's urgent
+        // frames would send nothing else.
+        !matches!(self.driver, Driver::Carousel(_))
+            && self.send_at_within(self.allowance.urgent_only()).is_some_and(|at| at <= now)
     }
 
     #[inline]
