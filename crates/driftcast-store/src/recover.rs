@@ -81,6 +81,7 @@ impl Store {
         let mut releases = recovered.releases.clone();
         releases.extend(recovered.releases.iter().filter_map(Release::staged).cloned());
         releases.sort_by_key(|release| release.version);
+        let found = floor.clone();
         for release in &releases {
             let (class, path) = (&release.class, self.paths.active(&release.class));
             // The same bytes may have had two versions. The later was active, or is about to be if the root upholds it.
@@ -88,8 +89,10 @@ impl Store {
             // Nor is a staged release about to be active, since only the node knows whether the device may have it.
             let is_cached = |bound: &Mark| releases.iter().any(|it| it.class == *class && it.version == bound.version);
             let follows = |bound: &Mark| {
-                let is_later =
-                    bound.version < release.version && recovered.trust.upholds(release) && !release.is_staged();
+                // A bound that only these bytes gave is no evidence against their later versions.
+                let is_guess = found.bound(class) != Some(bound);
+                let is_next = recovered.trust.upholds(release) && !release.is_staged();
+                let is_later = bound.version < release.version && (is_guess || is_next);
                 bound.admits(release) && (bound.sha256 != release.sha256 || is_later || !is_cached(bound))
             };
             // A trust file may list a higher version that only repeats what was decided before this bundle.

@@ -74,3 +74,19 @@ fn a_start_does_not_join_a_later_stage_of_the_active_bytes() {
     drop(store);
     assert_eq!(device.start().1.active, [active.release().clone()]);
 }
+
+#[test]
+fn an_old_floor_rises_to_the_last_of_several_cached_versions_of_the_active_bytes() {
+    let halt = signed(&TRUST, "list", 300, content("list", 1));
+    let ([general, staged], [_, widened]) = (rollout(100), rollout(300));
+    for [first, last] in [[general, halt], [staged, widened]] {
+        let device = Device::holding(0, &[]);
+        let (old_floor, (store, _)) = (device.disk.snapshot(&device.paths.floor), device.start());
+        activate(&store, &first).unwrap();
+        activate(&store, &last).unwrap();
+        store.save_trust(&ROTATED).unwrap();
+        drop(store);
+        device.disk.restore(&old_floor);
+        assert_eq!(device.start().1.active, [last.release().clone()]);
+    }
+}
