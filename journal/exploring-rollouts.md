@@ -14,9 +14,9 @@ changed the seeds that tests name.
 | After a restore with a slow clock, a halt and a widening have one version and one general bundle, and so one id | the model | The issuer compares their dates too. The model leaves such pairs out |
 | The audit took a cancelled schedule for the bundle that everyone ran | fleet 203 | Fixed, in the referee too |
 | A routine release passed for a copy's revocation that had the same version | a history; it needs no rollout | Fixed |
-| A device reports a lower version for the same bytes, when its floor's card comes back after a rollout and two overrulings | history 60031 | **Open.** It passes with a plain release in place of the rollout |
+| A device reports a lower version for the same bytes, when its floor's card comes back after a rollout and two overrulings | history 60031 | [Fixed](bugs/old-floor-rose-to-the-first-version.md) |
 | An issuer signs again what it knows to be superseded | the steps below; they have no rollout | **Open,** and not analysed |
-| A truck ends an epoch behind | fleet 20052, also without `--rollouts` | **Open,** and not analysed |
+| A truck ends an epoch behind | fleet 20052, also without `--rollouts` | **Open.** The code before rollouts fails too. Cut down, it is a `distractor` and a rotation on a radio of 4 kbit/s with 30% loss |
 | A promoted bundle beats a routine halt, if the conflict has a third side from a restored bucket | a random walk of the model | **Open** |
 | A routine release replaces an unreviewed revocation, after nine steps with both machines cut off | a random walk; it needs no rollout | **Open,** and not analysed |
 
@@ -37,6 +37,8 @@ both. The second revokes the keys without `--overrule`. The first meets the truc
 The histories ran before the audit of brief activations was added, which has had only the 30 seeds of CI.
 
 ## Planted faults
+
+The checks caught 11 of 14. The table has two of the three that they missed, and the third was not recorded.
 
 | Planted fault | Caught by |
 |---|---|
