@@ -45,3 +45,6 @@ since devices have floors there. A thief's rollout even has the honest bundle's 
 
 Making every halt urgent was proposed, so that it would beat a promotion by a machine that had not heard of it. It was refused, because an urgent halt could then beat a real revocation
 in a conflict, and put the older general bundle back.
+
+The draw and the groups were at first fields of `Config`. That broke the example of 3f2bd40's library, which names every field. They are now in a `Profile`
+around it, which `Node::restore_as` takes, and `Daemon::open_in_groups` takes the groups.

@@ -1,6 +1,7 @@
 //! A relay as the issuer and the store see it. `Node`, in `driftcast-core`, is the one relay.
 
 use std::collections::BTreeSet;
+use std::ops::{Deref, DerefMut};
 
 use crate::payload::fountain::Edition;
 use crate::statement::{Draw, GroupName, Heartbeat, Release, Statement, Trust};
@@ -43,22 +44,50 @@ pub struct Config {
     pub storage_cap_bytes: u64,
     /// The memory that the program may use. Work that would need more is reported and left out.
     pub memory_bytes: u64,
+}
+
+impl Default for Config {
+    /// Takes every class, with no limit on storage or memory.
+    fn default() -> Self {
+        Self { classes: None, storage_cap_bytes: u64::MAX, memory_bytes: u64::MAX }
+    }
+}
+
+/// A node's [`Config`], and what decides whether it is in a rollout's audience. It dereferences to the former.
+#[derive(Clone, Debug)]
+pub struct Profile {
+    /// What it takes, and the room that it has.
+    pub config: Config,
     /// The number that says which shares of the fleet the device is in. It must be the same at every start.
     pub draw: Draw,
     /// The groups that the device is in, by which a rollout can name it.
     pub groups: BTreeSet<GroupName>,
 }
 
-impl Default for Config {
-    /// Takes every class, with no limit on storage or memory. It is in no rollout's audience until everyone is.
+impl From<Config> for Profile {
+    /// It is in no rollout's audience until everyone is.
+    fn from(config: Config) -> Self {
+        Self { config, draw: Draw::LAST, groups: BTreeSet::new() }
+    }
+}
+
+impl Default for Profile {
     fn default() -> Self {
-        Self {
-            classes: None,
-            storage_cap_bytes: u64::MAX,
-            memory_bytes: u64::MAX,
-            draw: Draw::LAST,
-            groups: BTreeSet::new(),
-        }
+        Config::default().into()
+    }
+}
+
+impl Deref for Profile {
+    type Target = Config;
+
+    fn deref(&self) -> &Config {
+        &self.config
+    }
+}
+
+impl DerefMut for Profile {
+    fn deref_mut(&mut self) -> &mut Config {
+        &mut self.config
     }
 }
 

@@ -23,7 +23,7 @@
 //! // Only a new device is enrolled. One that has lost its files must not be taken for new.
 //! Store::enrol(&RealDisk, &paths, &trust)?;
 //!
-//! let config = Config { storage_cap_bytes: 256_000_000, memory_bytes: memory_limit_bytes(), ..Config::default() };
+//! let config = Config { classes: None, storage_cap_bytes: 256_000_000, memory_bytes: memory_limit_bytes() };
 //! let links = vec!["udp://127.0.0.1:0".parse().map_err(anyhow::Error::msg)?];
 //! let daemon = Daemon::open(Setup { paths: paths.clone(), trust, config, links })?;
 //! let handle = daemon.handle();

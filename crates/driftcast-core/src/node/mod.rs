@@ -53,7 +53,7 @@ pub use carry::Export;
 pub use clock::ClockTrust;
 pub use counters::{Counters, Refusals};
 pub use coverage::{Claim, Counts, Coverage, Digests, Gaps, Point, ReleaseCoverage, StageCounts, StagedCoverage};
-pub use driftcast_format::relay::{Config, Event};
+pub use driftcast_format::relay::{Config, Event, Profile};
 pub use gateway::{Told, Untold};
 pub use job::{COMPUTE_WORKERS, Done, Job, JobKind, Lane};
 #[cfg(feature = "lab")]
@@ -95,6 +95,11 @@ impl Node {
     /// Starts a node from what its store has recovered. `seed` must differ between devices and between starts, since it
     /// decides which symbols this node sends.
     pub fn restore(config: Config, recovered: Recovered, seed: u64, now: Now) -> Self {
+        Self::restore_as(config.into(), recovered, seed, now)
+    }
+
+    /// As [`Self::restore`], for a device that has a draw or groups.
+    pub fn restore_as(config: Profile, recovered: Recovered, seed: u64, now: Now) -> Self {
         let (links, free_links, listeners, chains, stirred, receipts, noted) = Default::default();
         let state = State::restore(config, recovered, seed, now);
         Self { state, links, free_links, listeners, chains, stirred, receipts, noted }
@@ -133,7 +138,7 @@ impl Node {
     }
 
     /// Gives the node a random number. When a stage is first heard of, the store keeps it unless it has a draw already,
-    /// and only then does the store's draw replace [`Config::draw`].
+    /// and only then does the store's draw replace [`Profile::draw`].
     pub fn offer_draw(&mut self, fresh: crate::statement::Draw) {
         self.state.offer_draw(fresh);
     }
@@ -153,7 +158,7 @@ impl Node {
         self.settle(now);
     }
 
-    /// Changes [`Config::groups`]. A staged bundle that is active stays so until the issuer's next decision for its class.
+    /// Changes [`Profile::groups`]. A staged bundle that is active stays so until the issuer's next decision for its class.
     pub fn join_groups(&mut self, now: Now, groups: BTreeSet<crate::statement::GroupName>) {
         self.state.join_groups(groups);
         self.settle(now);

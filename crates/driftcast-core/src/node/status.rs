@@ -14,7 +14,7 @@ use super::files::Files;
 use super::library::Library;
 use super::payloads::Payloads;
 use super::plan::{Setbacks, routes};
-use super::{Config, LinkId, LinkKind};
+use super::{LinkId, LinkKind, Profile};
 use crate::statement::{Draw, GroupName, OpaClass, Release};
 use crate::{ClassName, Now, Timestamp, Uptime, Version};
 
@@ -198,7 +198,7 @@ fn shortage(class: &Class) -> Option<String> {
 
 /// What a status is read from.
 pub struct Sources<'a> {
-    pub config: &'a Config,
+    pub config: &'a Profile,
     pub clock: Clock,
     pub catalog: &'a Catalog,
     pub payloads: &'a Payloads,

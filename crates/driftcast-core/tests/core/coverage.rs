@@ -1,6 +1,6 @@
 //! What a roadside unit counts of the devices that pass it.
 
-use driftcast_core::node::{Claim, Config, Counts, Coverage, Point, StageCounts};
+use driftcast_core::node::{Claim, Config, Counts, Coverage, Point, Profile, StageCounts};
 use driftcast_core::statement::SigningKey;
 use driftcast_core::wire::{Advert, Lacking, PeerState};
 use driftcast_core::{Timestamp, Version};
@@ -74,7 +74,7 @@ fn a_passer_counts_by_its_place_in_a_stage_and_is_behind_in_none() {
         signer.stage([&old, &new], "group:pilot", not_before_ms)
     });
     let passing = |group: &str, rejected| {
-        let config = Config { groups: [group.parse().unwrap()].into(), ..Config::default() };
+        let config = Profile { groups: [group.parse().unwrap()].into(), ..Profile::default() };
         let truck = Device::with_config(&signer, 2, radio(1400), config);
         truck.files().has_checks = true;
         truck.files().rejected = rejected;

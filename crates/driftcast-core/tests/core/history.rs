@@ -66,7 +66,7 @@ fn a_node_that_only_relays_hears_which_release_a_device_keeps_against_the_newest
             signer.rotate(&[]);
         }
         let newest = if is_twin { allow } else { signer.repeat(&allow) };
-        let config = Config { classes: Some([].into()), ..truck.config.clone() };
+        let config = Config { classes: Some([].into()), ..truck.config.config.clone() };
         let mut issuer = Device::with_config(&signer, 2, wire, config).holding(&newest);
         for beat in 0..2 {
             let statements = vec![signer.heartbeat(START_MS + beat)];
@@ -313,7 +313,7 @@ fn a_defended_release_reaches_the_issuer_through_a_device_that_has_taken_its_riv
         let (deny, allow) = forked(&mut signer);
         let mut truck = Device::new(&signer, 1, link).holding(&deny);
         let mut gateway = Device::new(&signer, 2, link).holding(&allow);
-        let config = Config { classes: Some([].into()), ..truck.config.clone() };
+        let config = Config { classes: Some([].into()), ..truck.config.config.clone() };
         let mut issuer = Device::with_config(&signer, 3, link, config).holding(&allow);
         let has_rival = |device: &Device| device.node.rival_releases().eq([&deny.release]);
         meet(&mut [&mut gateway, &mut truck], 0.0, 5.0, |devices| has_rival(devices[0]));

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use driftcast_core::node::{Config, ImportReport, LinkConfig, LinkKind, Node};
+use driftcast_core::node::{Config, ImportReport, LinkConfig, LinkKind, Node, Profile};
 use driftcast_core::parcel::Parcel;
 use driftcast_core::statement::Trust;
 use driftcast_core::{Bytes, Now, Timestamp, Uptime};
@@ -64,12 +64,13 @@ impl Station {
         disk: FakeDisk,
         paths: Paths,
         trust: &Trust,
-        config: Config,
+        config: impl Into<Profile>,
         time: Timestamp,
     ) -> Result<Self, StoreError> {
+        let config = config.into();
         let (store, recovered) = Store::open(Arc::new(disk.clone()), &paths, trust, config.storage_cap_bytes)?;
         let now = Now { uptime: Uptime(0), wall_ms: time.unix_ms(), wall_trusted: false };
-        let node = Node::restore(config, recovered, disk.operations(), now);
+        let node = Node::restore_as(config, recovered, disk.operations(), now);
         let mut station = Self { disk, paths, node, now, store };
         station.run_jobs();
         Ok(station)

@@ -200,7 +200,7 @@ impl Device {
             fastrand::Rng::with_seed(setup.scenario.seed_for(self.id, "start", now_us) ^ u64::from(self.life));
         self.clocks.uptime_lead_us = rng.u64(..MAX_UPTIME_LEAD_US);
         let mut node =
-            lab::with(&setup.memo, || Node::restore(config, recovered, rng.u64(..), self.clocks.now(now_us)));
+            lab::with(&setup.memo, || Node::restore_as(config, recovered, rng.u64(..), self.clocks.now(now_us)));
         if setup.scenario.group(self.id).is_some_and(|group| group.kind == crate::scenario::Kind::Roadside) {
             node.start_counting(self.clocks.now(now_us));
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use driftcast_core::lab::Memo;
-use driftcast_core::node::{Config, LinkConfig, LinkKind};
+use driftcast_core::node::{Config, LinkConfig, LinkKind, Profile};
 use driftcast_core::parcel::Parcel;
 use driftcast_core::statement::Trust;
 use driftcast_core::{ClassName, MIN_MTU, Timestamp};
@@ -96,12 +96,16 @@ impl Setup {
         })
     }
 
-    pub(super) fn node_config(&self, device: DeviceId) -> Config {
-        let Some(group) = self.scenario.group(device) else { return driftcast_issuer::relay_config() };
+    pub(super) fn node_config(&self, device: DeviceId) -> Profile {
+        let Some(group) = self.scenario.group(device) else { return driftcast_issuer::relay_config().into() };
         let taken = self.classes.iter().filter(|class| self.scenario.takes(device, class.as_str()));
         let classes = group.classes.as_ref().map(|_| taken.cloned().collect());
         let (draw, groups) = (self.scenario.draw(device), group.member_of.clone());
-        Config { classes, draw, groups, storage_cap_bytes: group.cap_bytes.unwrap_or(u64::MAX), ..Config::default() }
+        Profile {
+            config: Config { classes, storage_cap_bytes: group.cap_bytes.unwrap_or(u64::MAX), ..Config::default() },
+            draw,
+            groups,
+        }
     }
 
     pub(crate) fn link_config(&self, device: DeviceId, port: Port) -> LinkConfig {

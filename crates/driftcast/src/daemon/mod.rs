@@ -12,12 +12,13 @@ mod sentry;
 pub(crate) mod settings;
 mod tuner;
 
+use std::collections::BTreeSet;
 use std::sync::mpsc::channel;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result};
-use driftcast_core::node::{Config, Node};
-use driftcast_core::statement::{Draw, Release, Trust, TrustFile};
+use driftcast_core::node::{Config, Node, Profile};
+use driftcast_core::statement::{Draw, GroupName, Release, Trust, TrustFile};
 use driftcast_core::storage::Recovered;
 use driftcast_store::{BundleCheck, Paths, RealDisk, Store, saved_draw};
 use tracing::warn;
@@ -39,17 +40,17 @@ pub struct Setup {
     pub paths: Paths,
     /// The fleet's roots, from the issuer's trust file.
     pub trust: Trust,
-    /// Which classes it takes, its groups, and the room that it has. The daemon keeps a draw of its own, and ignores this one.
+    /// Which classes it takes, and the room that it has.
     pub config: Config,
     /// The links that it relays on, written as for `--link`.
     pub links: Vec<LinkSpec>,
 }
 
 /// Starts the node of the device in `paths`, with that device's draw.
-pub(crate) fn start_node(clock: &mut Clock, paths: &Paths, config: Config, recovered: Recovered) -> Result<Node> {
+pub(crate) fn start_node(clock: &mut Clock, paths: &Paths, config: Profile, recovered: Recovered) -> Result<Node> {
     let saved = saved_draw(&RealDisk, paths);
     let mut node =
-        clock.start_node(Config { draw: saved.unwrap_or(Draw::LAST), ..config }, recovered, getrandom::u64()?);
+        clock.start_node_as(Profile { draw: saved.unwrap_or(Draw::LAST), ..config }, recovered, getrandom::u64()?);
     node.offer_draw(saved.unwrap_or(getrandom::u64()?.into()));
     Ok(node)
 }
@@ -71,7 +72,13 @@ impl Daemon {
 
     /// As [`Self::open`]. A device without its floor takes nothing older than `newest`, the releases of its trust file.
     pub fn open_from(setup: Setup, newest: Vec<Release>) -> Result<Self> {
+        Self::open_in_groups(setup, newest, BTreeSet::new())
+    }
+
+    /// As [`Self::open_from`], for a device that a rollout can name by one of these `groups`.
+    pub fn open_in_groups(setup: Setup, newest: Vec<Release>, groups: BTreeSet<GroupName>) -> Result<Self> {
         let Setup { paths, trust, config, links } = setup;
+        let config = Profile { groups, ..config.into() };
         // Before the links, or a second daemon would trip over the first one's port.
         control::refuse_daemon(&paths.data)?;
         settings::read(&paths.data)?;

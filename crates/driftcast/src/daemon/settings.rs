@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use driftcast_core::ClassName;
-use driftcast_core::node::Config;
+use driftcast_core::node::{Config, Profile};
 use driftcast_core::statement::GroupName;
 use driftcast_store::{Paths, Summed};
 use serde::{Deserialize, Serialize};
@@ -49,7 +49,7 @@ pub enum Saved {
 }
 
 impl Settings {
-    fn new(floor: Option<PathBuf>, config: &Config) -> Self {
+    fn new(floor: Option<PathBuf>, config: &Profile) -> Self {
         let takes_nothing = config.classes.as_ref().is_some_and(|classes| classes.is_empty());
         let storage_cap_bytes = config.storage_cap_bytes;
         let is_plain = !takes_nothing && storage_cap_bytes.is_multiple_of(MB);
@@ -62,15 +62,15 @@ impl Settings {
         }
     }
 
-    pub fn config(&self) -> Config {
+    pub fn config(&self) -> Profile {
         let exactly = self.exactly.as_ref();
         let takes_all = self.classes.is_empty() && !exactly.is_some_and(|exactly| exactly.takes_nothing);
-        Config {
+        let config = Config {
             classes: (!takes_all).then(|| self.classes.iter().cloned().collect()),
             storage_cap_bytes: exactly.map_or(self.storage_cap_mb.saturating_mul(MB), |it| it.storage_cap_bytes),
-            groups: self.groups.clone(),
             ..Config::default()
-        }
+        };
+        Profile { groups: self.groups.clone(), ..config.into() }
     }
 }
 
@@ -92,7 +92,7 @@ pub fn read(data: &Path) -> Result<Saved> {
 
 /// Saves them in `dir`, which is `paths.data` by some path. A floor that `is_named` stays where it is although the data
 /// moves, even if that is its default place.
-pub fn remember(dir: &Path, paths: &Paths, config: &Config, is_named: bool) -> Result<()> {
+pub fn remember(dir: &Path, paths: &Paths, config: &Profile, is_named: bool) -> Result<()> {
     let (default, floor) = (Paths::beside(&paths.data), std::path::absolute(&paths.floor)?);
     let last = match read(dir)? {
         Saved::Intact(last) => Some(last),

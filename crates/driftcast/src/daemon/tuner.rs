@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use driftcast_core::node::Config;
+use driftcast_core::node::{Config, Profile};
 use driftcast_store::Paths;
 
 use super::{Handle, retry, settings};
@@ -13,12 +13,12 @@ use crate::link::LinkSpec;
 pub(crate) struct Tuner {
     handle: Handle,
     paths: Paths,
-    config: Config,
+    config: Profile,
     saved: Option<retry::Kept>,
 }
 
 impl Tuner {
-    pub(super) fn new(handle: Handle, paths: Paths, config: Config) -> Result<Self> {
+    pub(super) fn new(handle: Handle, paths: Paths, config: Profile) -> Result<Self> {
         let mut tuner = Self { handle, paths, config, saved: None };
         tuner.save().map(|()| tuner)
     }
@@ -30,7 +30,7 @@ impl Tuner {
     }
 
     /// Takes only the classes and the groups.
-    pub fn change_bundles(&mut self, Config { classes, groups, .. }: Config) -> Result<()> {
+    pub fn change_bundles(&mut self, Profile { config: Config { classes, .. }, groups, .. }: Profile) -> Result<()> {
         self.config.groups.clone_from(&groups);
         self.config.classes.clone_from(&classes);
         self.handle.caller.ask(Duration::MAX, |relay, now| {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use driftcast_core::ClassName;
-use driftcast_core::node::{ClassState, ClassStatus, Config, ImportReport, RolloutState, Status};
+use driftcast_core::node::{ClassState, ClassStatus, ImportReport, RolloutState, Status};
 use driftcast_core::parcel::OpenParcel;
 use driftcast_core::statement::{Kind, Release, ReleaseBody};
 use driftcast_store::{Paths, RealDisk, Store, inspect, settle};
@@ -60,7 +60,7 @@ pub fn import(args: &CarryArgs) -> Result<()> {
             }
         }
     }
-    let taken = last_config(&args.place.data).classes;
+    let taken = last_config(&args.place.data).config.classes;
     let is_unknown =
         |name: &&_| !status.classes.contains_key(*name) && taken.as_ref().is_none_or(|all| all.contains(*name));
     faults.extend(brought.keys().filter(is_unknown).map(|name| format!("{name}: its release was not accepted")));
@@ -174,7 +174,8 @@ pub fn probe(place: &Place) -> Result<()> {
 
 /// Stands in for the daemon: takes its lock, runs the same node with the same checks, and saves everything.
 fn stand_in(paths: &Paths, parcel: OpenParcel) -> Result<(ImportReport, Status)> {
-    let config = Config { memory_bytes: memory_limit_bytes(), ..last_config(&paths.data) };
+    let mut config = last_config(&paths.data);
+    config.memory_bytes = memory_limit_bytes();
     refuse_damaged_settings(&paths.data)?;
     let (found, checks) = (inspect(&RealDisk, paths)?, CheckArgs::recall(&paths.data)?);
     // The floor may only be out of sight, as when a device's card is read in another machine.

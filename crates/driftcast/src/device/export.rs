@@ -65,7 +65,7 @@ fn survey(paths: &Paths) -> Result<(Vec<(ClassName, Version)>, Export)> {
     };
     let classes = files.iter().filter_map(|file| file.name.parse().ok());
     let active = classes.filter_map(|class| version(&class).map(|version| (class, version))).collect();
-    Ok((active, Clock::default().start_node(last_config(&paths.data), state, 0).export()))
+    Ok((active, Clock::default().start_node_as(last_config(&paths.data), state, 0).export()))
 }
 
 /// Whether a new device could make the bundle of `release` from `parcel`.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
 use clap::Args;
-use driftcast_core::node::Config;
+use driftcast_core::node::{Config, Profile};
 use driftcast_issuer::Issuer;
 use driftcast_store::{Inspection, Paths, RealDisk, inspect, inspect_running};
 
@@ -41,14 +41,11 @@ pub fn has_floor(paths: &Paths) -> bool {
 }
 
 impl Keep {
-    pub fn config(&self) -> Config {
+    pub fn config(&self) -> Profile {
         let classes = (!self.class.is_empty()).then(|| self.class.iter().cloned().collect());
-        Config {
-            classes,
-            groups: self.group.iter().cloned().collect(),
-            storage_cap_bytes: self.storage_cap_mb.saturating_mul(1_000_000),
-            ..Config::default()
-        }
+        let config =
+            Config { classes, storage_cap_bytes: self.storage_cap_mb.saturating_mul(1_000_000), ..Config::default() };
+        Profile { groups: self.group.iter().cloned().collect(), ..config.into() }
     }
 }
 
@@ -116,7 +113,7 @@ impl Place {
 }
 
 /// The configuration that the daemon on `data` last ran with, or the default if that is not known.
-pub fn last_config(data: &Path) -> Config {
+pub fn last_config(data: &Path) -> Profile {
     match settings::read(data) {
         Ok(Saved::Intact(last)) => last.config(),
         _ => Keep { class: Vec::new(), group: Vec::new(), storage_cap_mb: DEFAULT_STORAGE_CAP_MB }.config(),

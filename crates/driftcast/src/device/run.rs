@@ -35,7 +35,7 @@ pub fn run(args: RunArgs, rereader: Rereader) -> Result<()> {
 
 fn serve(setup: Setup, newest: Vec<Release>, mut args: RunArgs, rereader: Rereader) -> Result<()> {
     let (mirrors, fleet) = (args.mirrors.open(&setup, None)?, setup.trust.fleet());
-    let mut daemon = Served::open_from(setup, newest, &args.api, args.hooks.clone())?;
+    let mut daemon = Served::open_from(setup, newest, args.keep.config().groups, &args.api, args.hooks.clone())?;
     if args.battery {
         daemon.run_on_battery();
     }
@@ -45,12 +45,12 @@ fn serve(setup: Setup, newest: Vec<Release>, mut args: RunArgs, rereader: Reread
     mirrors.start(&daemon.handle())?;
     info!("{} is ready", args.place.data.display());
     let outcome = daemon.run(|running| {
-        let (new, Setup { config, links, .. }) = reread(rereader, &args, fleet)?;
+        let (new, Setup { links, .. }) = reread(rereader, &args, fleet)?;
         // Only this step can still be refused, so it comes first.
         locked(&running.tuner).change_links(links)?;
         // A new class must find its check in place.
         checker.change(new.checks.clone(), &new.keep.class);
-        locked(&running.tuner).change_bundles(config)?;
+        locked(&running.tuner).change_bundles(new.keep.config())?;
         running.change_hooks(new.hooks.clone())?;
         drop(saved.take());
         saved = Some(remember(&new, running.handle.clone())?);
@@ -98,5 +98,5 @@ pub fn setup(args: &RunArgs) -> Result<(Setup, Vec<Release>)> {
     let (TrustFile { trust, newest, .. }, links) =
         (files::read_trust_file(&args.trust)?, args.links.specs(!args.mirrors.is_empty())?);
     let paths = args.place.paths_to_claim(&args.trust)?;
-    Ok((Setup { paths, trust, config: Config { memory_bytes, ..args.keep.config() }, links }, newest))
+    Ok((Setup { paths, trust, config: Config { memory_bytes, ..args.keep.config().config }, links }, newest))
 }

@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use driftcast_core::node::{Config, Node};
+use driftcast_core::node::{Config, Node, Profile};
 use driftcast_core::storage::Recovered;
 use driftcast_core::{Boot, Now, Uptime};
 use rustix::time::{ClockId, clock_gettime};
@@ -60,9 +60,14 @@ fn wall_ms() -> i64 {
 impl Clock {
     /// Starts a node on this machine's clocks.
     pub fn start_node(&mut self, config: Config, recovered: Recovered, seed: u64) -> Node {
+        self.start_node_as(config.into(), recovered, seed)
+    }
+
+    /// As [`Self::start_node`], for a device that has a draw or groups.
+    pub fn start_node_as(&mut self, config: Profile, recovered: Recovered, seed: u64) -> Node {
         let now = self.now();
         (self.at_start, self.told_offset_ms) = ((self.offset_ms, hardware_leads_ms().collect()), self.offset_ms);
-        Node::restore(config, Recovered { boot: this_boot(), ..recovered }, seed, now)
+        Node::restore_as(config, Recovered { boot: this_boot(), ..recovered }, seed, now)
     }
 
     /// Wakes the node. After a step of the wall clock, it says whether the hardware clock made that step too.

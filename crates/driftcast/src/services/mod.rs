@@ -11,6 +11,7 @@ mod mark;
 mod program;
 mod systemd;
 
+use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, ToSocketAddrs};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
@@ -19,7 +20,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use driftcast_core::ClassName;
-use driftcast_core::statement::Release;
+use driftcast_core::statement::{GroupName, Release};
 use driftcast_store::Paths;
 use sd_notify::NotifyState;
 
@@ -95,11 +96,17 @@ impl Running {
 impl Served {
     /// The API's port is taken first, so that a refusal leaves the disk untouched.
     pub fn open(setup: Setup, api: &ApiArgs, hooks: HookArgs) -> Result<Self> {
-        Self::open_from(setup, Vec::new(), api, hooks)
+        Self::open_from(setup, Vec::new(), BTreeSet::new(), api, hooks)
     }
 
-    /// As [`Self::open`], by [`Daemon::open_from`].
-    pub fn open_from(setup: Setup, newest: Vec<Release>, api: &ApiArgs, hooks: HookArgs) -> Result<Self> {
+    /// As [`Self::open`], by [`Daemon::open_in_groups`].
+    pub fn open_from(
+        setup: Setup,
+        newest: Vec<Release>,
+        groups: BTreeSet<GroupName>,
+        api: &ApiArgs,
+        hooks: HookArgs,
+    ) -> Result<Self> {
         let listener = api.api.map(listen).transpose()?;
         // Hooks are given the path, and may change directory.
         let paths = Paths { data: std::path::absolute(&setup.paths.data)?, ..setup.paths.clone() };
@@ -107,7 +114,7 @@ impl Served {
         let signals = StopSignals::claim_process().context("cannot watch for signals")?;
         let hangups = Hangups::claim().context("cannot watch for signals")?;
         let (memory_bytes, taken) = (setup.config.memory_bytes, setup.config.classes.clone());
-        let daemon = Daemon::open_from(setup, newest)?;
+        let daemon = Daemon::open_in_groups(setup, newest, groups)?;
         signals.forward_to(daemon.handle())?;
         listener.iter().for_each(|_| daemon.handle().start_counting());
         let used = hooks::recorded_classes(&paths.data).filter(|class| hooks.covers(class));

@@ -3,7 +3,7 @@
 //! See `journal/rollouts-in-the-planner.md`.
 
 use super::Class;
-use crate::node::Config;
+use crate::node::Profile;
 use crate::node::clock::Clock;
 use crate::statement::Release;
 use crate::{Uptime, Version};
@@ -39,7 +39,7 @@ pub struct Verdict {
 
 /// What a verdict depends on, apart from the class.
 pub struct Circumstances<'a> {
-    pub config: &'a Config,
+    pub config: &'a Profile,
     pub clock: &'a Clock,
     pub now: Uptime,
     /// The version that the heartbeat gives for the class.
@@ -52,7 +52,7 @@ pub struct Circumstances<'a> {
     pub progress_at: Uptime,
 }
 
-fn is_in_audience(release: &Release, config: &Config) -> bool {
+fn is_in_audience(release: &Release, config: &Profile) -> bool {
     release.rollout_terms().is_some_and(|terms| terms.audience.includes(config.draw, &config.groups))
 }
 

@@ -35,7 +35,7 @@ use super::notes::Notes;
 use super::payloads::Payloads;
 use super::plan::{Setbacks, Wanted};
 use super::timers::Timer;
-use super::{Config, status, witnesses};
+use super::{Profile, status, witnesses};
 use crate::parcel::{Candidate, OpenParcel};
 use crate::storage::{Cached, Recovered};
 use crate::{Now, Uptime};
@@ -44,7 +44,7 @@ use crate::{Now, Uptime};
 const SCRUB_US: u64 = 1800 * 1_000_000;
 
 pub struct State {
-    pub config: Config,
+    pub config: Profile,
     pub is_on_battery: bool,
     clock: Clock,
     admission: Admission,
@@ -75,7 +75,7 @@ pub struct State {
 }
 
 impl State {
-    pub fn restore(config: Config, recovered: Recovered, seed: u64, now: Now) -> Self {
+    pub fn restore(config: Profile, recovered: Recovered, seed: u64, now: Now) -> Self {
         let Recovered {
             trust,
             floor,

@@ -1,6 +1,6 @@
 //! A node with its store, and a lossy channel between several.
 
-use driftcast_core::node::{ClassStatus, Config, Job, Lane, LinkConfig, LinkId, Node};
+use driftcast_core::node::{ClassStatus, Config, Job, Lane, LinkConfig, LinkId, Node, Profile};
 use driftcast_core::statement::*;
 use driftcast_core::storage::{Key, Recovered, Storage};
 use driftcast_core::{Boot, ClassName, Now, Uptime, Version, wire};
@@ -17,7 +17,7 @@ pub struct Device {
     pub is_enrolled: bool,
     /// Background jobs never finish, as on a device whose cores are all busy.
     pub is_overloaded: bool,
-    pub config: Config,
+    pub config: Profile,
     /// What its next start is told that it died in.
     pub fatal: Vec<(ClassName, Version)>,
     /// The boot that its next start is in.
@@ -36,9 +36,10 @@ impl Device {
         )
     }
 
-    pub fn with_config(signer: &Signer, seed: u64, link_config: LinkConfig, config: Config) -> Self {
+    pub fn with_config(signer: &Signer, seed: u64, link_config: LinkConfig, config: impl Into<Profile>) -> Self {
+        let config = config.into();
         let now = Now { uptime: Uptime(0), wall_ms: START_MS, wall_trusted: false };
-        let mut node = Node::restore(config.clone(), Recovered::enrolled(signer.trust.clone()), seed, now);
+        let mut node = Node::restore_as(config.clone(), Recovered::enrolled(signer.trust.clone()), seed, now);
         let link = node.add_link(now, link_config);
         Self {
             node,
@@ -82,7 +83,7 @@ impl Device {
         }
         drop(files);
         self.seed += 1000;
-        self.node = Node::restore(self.config.clone(), recovered, self.seed, self.now);
+        self.node = Node::restore_as(self.config.clone(), recovered, self.seed, self.now);
         self.link = self.node.add_link(self.now, self.link_config);
         self.work();
     }

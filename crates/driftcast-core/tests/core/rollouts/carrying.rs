@@ -11,7 +11,10 @@ fn rewrite() -> Scene {
 #[test]
 fn a_unit_that_only_relays_the_class_brings_the_staged_bundle_to_the_audience() {
     let scene = Scene::new(None);
-    let mut unit = scene.device(Config { classes: Some([name("own")].into()), draw: 0.into(), ..Config::default() });
+    let mut unit = scene.device(Profile {
+        draw: 0.into(),
+        ..Config { classes: Some([name("own")].into()), ..Config::default() }.into()
+    });
     meet(&mut [&mut scene.gateway(), &mut unit], 0.0, 20.0, |_| false);
     assert!(unit.files().active.is_empty());
     fetch(&mut unit, &mut scene.unaware(INSIDE), &scene.staged, 0.0, 20.0);
@@ -89,8 +92,10 @@ fn a_waiting_member_takes_room_from_relayed_classes_and_says_early_if_it_has_too
         [(900_000, None, true), (u64::MAX, Some(490_000), true), (450_000, None, false)]
     {
         let mut scene = rewrite();
-        let config =
-            Config { classes: Some([name("policy")].into()), storage_cap_bytes, draw: 0.into(), ..Config::default() };
+        let config = Profile {
+            draw: 0.into(),
+            ..Config { classes: Some([name("policy")].into()), storage_cap_bytes, ..Config::default() }.into()
+        };
         let other = scene.signer.whole("other", &noise(2, 220_000), false);
         let mut truck = scene.device(config).holding(&scene.old).holding(&other);
         truck.files().size_bytes = disk_bytes;
@@ -120,7 +125,7 @@ fn a_reserve_pays_for_the_general_release_that_brings_a_revocation_and_not_for_t
 fn a_member_enters_a_rollout_only_if_it_has_the_room_to_leave_it() {
     for (storage_cap_bytes, enters) in [(235_000, false), (320_000, true)] {
         let mut scene = Scene::new(None);
-        let config = Config { storage_cap_bytes, draw: INSIDE.into(), ..Config::default() };
+        let config = Profile { draw: INSIDE.into(), ..Config { storage_cap_bytes, ..Config::default() }.into() };
         let mut truck = scene.newcomer(INSIDE).holding(&scene.old);
         truck.config = config;
         truck.restart();

@@ -6,7 +6,7 @@ mod endings;
 mod recovery;
 
 use driftcast_core::Version;
-use driftcast_core::node::{Config, Event};
+use driftcast_core::node::{Config, Event, Profile};
 use driftcast_core::statement::Draw;
 use driftcast_core::storage::Key;
 
@@ -41,10 +41,10 @@ impl Scene {
     }
 
     fn newcomer(&self, draw: u64) -> Device {
-        self.device(Config { draw: Draw::from(draw), ..Config::default() })
+        self.device(Profile { draw: Draw::from(draw), ..Profile::default() })
     }
 
-    fn device(&self, config: Config) -> Device {
+    fn device(&self, config: Profile) -> Device {
         Device::with_config(&self.signer, config.draw.into(), radio(256), config)
     }
 
@@ -64,7 +64,7 @@ impl Scene {
     /// It takes no class, and has everything.
     fn gateway(&self) -> Device {
         let config = Config { classes: Some([].into()), ..Config::default() };
-        self.device(config).holding(&self.general).holding(&self.staged)
+        self.device(config.into()).holding(&self.general).holding(&self.staged)
     }
 
     fn widen(&mut self, audience: &str) -> [Published; 2] {

@@ -2,7 +2,7 @@
 
 use driftcast_core::Bytes;
 use driftcast_core::mirror::Head;
-use driftcast_core::node::{Config, LinkConfig, LinkKind};
+use driftcast_core::node::{LinkConfig, LinkKind, Profile};
 use driftcast_core::statement::Audience;
 use driftcast_core::wire;
 
@@ -78,7 +78,8 @@ fn a_canary_with_little_room_or_no_past_still_takes_a_revocation_as_a_patch_afte
     {
         for is_new in [false, true] {
             let scene = Scene::new(140_000, changed);
-            let config = Config { storage_cap_bytes: 131_072 + room_bytes, ..canary_config() };
+            let mut config = canary_config();
+            config.storage_cap_bytes = 131_072 + room_bytes;
             let mut canary = scene.device(config.clone());
             if !is_new {
                 scene.update(&mut canary);
@@ -152,7 +153,7 @@ fn a_short_pass_of_a_beam_brings_a_widening_a_promotion_or_a_halt_to_those_who_c
     for audience in [Some("group:canary,group:second".parse().unwrap()), Some(Audience::EVERYONE), None] {
         let scene = Scene::new(300_000, 300_000);
         scene.stage(&scene.staged);
-        let second = Config { groups: ["second".parse().unwrap()].into(), ..canary_config() };
+        let second = Profile { groups: ["second".parse().unwrap()].into(), ..canary_config() };
         let (config, bundle) =
             if audience.is_some() { (second, &scene.staged) } else { (canary_config(), &scene.general) };
         let mut device = scene.device(config);

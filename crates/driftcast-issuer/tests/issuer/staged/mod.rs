@@ -5,7 +5,7 @@ mod links;
 
 use driftcast_core::Bytes;
 use driftcast_core::Timestamp;
-use driftcast_core::node::Config;
+use driftcast_core::node::Profile;
 use driftcast_core::statement::{Audience, Release, RolloutTerms};
 use driftcast_store::{FakeDisk, Paths, Store};
 
@@ -59,14 +59,14 @@ impl Scene {
         self.rig.issuer.halt(&class(LIST), false, self.rig.tick()).unwrap().release
     }
 
-    fn device(&self, config: Config) -> Station {
+    fn device(&self, config: Profile) -> Station {
         let (disk, paths, trust) = (FakeDisk::new(1), Paths::beside("/device"), self.rig.trust());
         Store::enrol(&disk, &paths, &trust).unwrap();
         Station::open(disk, paths, &trust, config, self.rig.tick()).unwrap()
     }
 
     fn outsider(&self) -> Station {
-        self.device(device_config())
+        self.device(device_config().into())
     }
 
     fn canary(&self) -> Station {
@@ -86,8 +86,8 @@ impl Scene {
     }
 }
 
-fn canary_config() -> Config {
-    Config { groups: ["canary".parse().unwrap()].into(), ..device_config() }
+fn canary_config() -> Profile {
+    Profile { groups: ["canary".parse().unwrap()].into(), ..device_config().into() }
 }
 
 /// `bundle` with an entry of `len` bytes more.

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Result;
-use driftcast_core::node::{Config, Event, Node};
+use driftcast_core::node::{Event, Node, Profile};
 use driftcast_core::parcel::Parcel;
 use driftcast_core::statement::Trust;
 use driftcast_core::{Boot, ClassName, Now, Uptime, Version};
@@ -64,14 +64,15 @@ impl<T: Clone + Default> Machine<T> {
         Now { uptime, wall_ms: true_ms + self.clock_error_ms, wall_trusted: self.is_synchronised }
     }
 
-    pub fn start(&mut self, true_ms: i64, paths: &Paths, trust: &Trust, config: Config) -> Result<()> {
+    pub fn start(&mut self, true_ms: i64, paths: &Paths, trust: &Trust, config: impl Into<Profile>) -> Result<()> {
+        let config = config.into();
         self.booted_ms = true_ms;
         let (store, mut recovered) = Store::open(Arc::new(self.disk.clone()), paths, trust, config.storage_cap_bytes)?;
         if self.has_hardware_clock {
             recovered.boot =
                 Boot { id: Some(true_ms as u64), has_hardware_clock: true, hardware_lead_ms: -self.clock_error_ms };
         }
-        self.running = Some((Node::restore(config, recovered, 0, self.now(true_ms)), store));
+        self.running = Some((Node::restore_as(config, recovered, 0, self.now(true_ms)), store));
         self.work(true_ms);
         Ok(())
     }
@@ -105,7 +106,7 @@ impl<T: Clone + Default> Machine<T> {
         self.work(true_ms);
     }
 
-    pub fn join_groups(&mut self, true_ms: i64, config: &Config) {
+    pub fn join_groups(&mut self, true_ms: i64, config: &Profile) {
         let now = self.now(true_ms);
         self.running.iter_mut().for_each(|(node, _)| node.join_groups(now, config.groups.clone()));
     }

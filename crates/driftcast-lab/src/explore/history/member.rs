@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use driftcast_core::node::{Config, Node, RolloutState, Status};
+use driftcast_core::node::{Node, Profile, RolloutState, Status};
 use driftcast_core::statement::{Release, RolloutTerms};
 use driftcast_core::{ClassName, Version};
 
@@ -16,7 +16,7 @@ const DRAWS: [u64; DEVICES] = [499, 500, 5000];
 const DRIFT: i64 = 10_000;
 
 pub(super) struct Member {
-    pub config: Config,
+    pub config: Profile,
     /// The release of each class that it last showed.
     shown: BTreeMap<ClassName, Release>,
     /// The publications whose staged bundles it has run.
@@ -38,7 +38,7 @@ struct SignedTime {
 impl Member {
     pub fn new(number: usize) -> Self {
         let (shown, ran, heard, heartbeats) = Default::default();
-        let config = Config { draw: DRAWS[number].into(), ..Config::default() };
+        let config = Profile { draw: DRAWS[number].into(), ..Profile::default() };
         Self { config, shown, ran, heard, heartbeats, signed_time: None }
     }
 
