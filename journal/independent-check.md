@@ -240,3 +240,76 @@ No run showed unsigned bytes, a device's version that went back, a lost bundle, 
 Each of 5574b7b, 007dd0e, c62db97 and 3f2bd40 made 165 publications in five classes, a rotation, three parcels and three devices, of which one was killed. 02a26085 showed the same log, versions and bytes.
 It served newcomers from those devices, imported the parcels, and published, rotated and passed the audit. The next five releases cost each device under 4 kB. The issuers of the last three could roll back to each of the five
 versions that were tried, and that of 5574b7b to only the latest of them.
+
+## The fifth check
+
+A model that wrote no product code made it. The check gained `--rollouts`.
+
+### What rollouts promise
+
+| Promise | Checked by |
+|---|---|
+| Only a device in the audience activates a staged bundle, by its group or by a draw that it keeps | `only_the_audience`, `draws_are_kept`, `signed_as_ordered` |
+| Every device in the audience gets it, and widening drops none | `converges`, `widening_drops_nobody` |
+| Outsiders and newcomers get the general release, with an honest age, and pass `--max-age` | `converges`, `honest_age`, `outsiders_stay_fresh` |
+| A scheduled release is never early, whatever a device's clock says | `never_early` |
+| It is on time with no link, across a restart too, and status shows what waits | `on_time_without_links`, `status_shows_what_waits` |
+| No promotion, date, rotation or restore brings back what was cancelled | `cancellations_are_final`, `urgent_stands` |
+| 3f2bd40 is never early, and takes the plain release | the same claims, with `--earlier` |
+| Widening costs one statement | a trial: a truck received 346 bytes by UDP, and 545 by HTTP |
+| Coverage counts who runs and who rejected the staged bundle | a trial with seven trucks, whose counts were exact |
+| A hardware clock or a time service carries a schedule across a boot | not checked here: the machine has neither, and its power cuts start no new boot |
+| A fleet without rollouts sends the same bytes | not checked here |
+
+### What it found before the last fixes
+
+Seven runs were judged, and 30 stories were played on the real programs. Five stories are kept in `tests/faults/rollouts`.
+
+| Finding | Found by | Outcome |
+|---|---|---|
+| `audit` called the log of a rollout altered | a story, and four runs | Fixed |
+| After a restore and a rotation, `resume` signed a cancelled schedule again, and a newcomer activated it | a story | `resume` now refuses |
+| A mistyped year in `--not-before` published to everyone at once | a story | It is now refused |
+| A lost copy of the draw was mended only while a stage stood, so two separate losses gave a new draw | seed 68 | Fixed |
+| Each step of a stage ran the hook on every outsider | a story | Fixed. The first fix missed devices that have a check |
+| A truck that lost both disks went from a staged release to the general one of that statement | seed 65 | Fixed for a device that is still in the audience. One that has lost its draw cannot know, and `never_backward` excuses that alone |
+| An intact snapshot of the issuer, which hears nobody before the date, undoes a routine halt in silence | a story | A limit. Trucks that have an urgent halt refuse |
+| A device that is put back to 3f2bd40 while it runs a staged bundle has no bundle until the class's next decision | a story | A limit |
+| With the issuer's clock 5 s fast, trucks were up to 4.1 s early | seed 67 | A limit, which `never_early` allows |
+| A step of two days in a running truck's clock refilled its budget, and 458 kB of 1 MB were billed in four minutes | seed 64, by `budgets_cap_bills` | Open, and not caused by rollouts. Without a time service, a step counts as time for which the daemon may have been stopped. The claim is unchanged |
+| A truck of 3f2bd40 stayed without room for a class of 8 MB that had no rollout | seed 63, which was stopped and not judged | Not traced |
+
+The option adds 27 doctored records. A build was also made that halves each draw and believes the wall clock. Its run was stopped early, and
+its record then broke `only_the_audience` in 11,997 reads and `never_early` in 141.
+
+### The last runs
+
+Each had `--duration 60`, and the earlier program was 3f2bd40. The load average was up to about 300, on 32 cores. d3fc6083 is the final code. It differs from 8f1eaddd by
+one fix to a store's recovery, and in where a node keeps its draw and groups.
+
+| Program | Seed | Options | Publications acknowledged | Healed in | Claims that did not hold |
+|---|---|---|---|---|---|
+| 8f1eaddd | 52 | `--remote --earlier` | 429 | 263 s | `budgets_cap_bills`; `converges` needed `device adopt` for one device |
+| 8f1eaddd | 81 | `--rollouts` | 200 | 21 s | none |
+| 8f1eaddd | 82 | `--rollouts --bucket` | 424 | 21 s | `widening_drops_nobody`, `publications_stand` |
+| 8f1eaddd | 83 | `--rollouts --remote` | 444 | 320 s | none |
+| d3fc6083 | 91 | `--rollouts` | 171 | 243 s | `publications_stand`; `converges` needed `device adopt` for two devices |
+| d3fc6083 | 92 | `--bucket` | 188 | 73 s | none |
+
+No run broke a claim about signed bytes, the order of versions, lost bundles, ages, audiences, dates or cancellations. The two faults that seed 52 showed in the fourth check did not recur.
+
+| Complaint | Cause | Outcome |
+|---|---|---|
+| A member of a stage went back to the general bundle | It had lost its data and kept its floor, and the stage was widened meanwhile. After 22 s with no bundle, it took the new statement's general release while it fetched the staged one. Its version rose. | Open. The claim is unchanged. |
+| A truck with a budget of 1 MB was billed 407 kB in 89 s, where the claim allows 401 | Both of its gateways ran 3f2bd40, and two changes of keys had just signed each class again. That fits a [known issue](../docs/known-issues.md#links-with-a-budget), but its frames were not traced. | Open |
+| Three devices needed `device adopt` | Their clocks and the issuer's had been fast. | [Open](bugs/fast-clock-keeps-a-floorless-device-waiting.md) |
+| `publications_stand`, with seed 82 | The daemon signed a scheduled release while a command ran, which was rightly refused. | The checker's fault, and not mended |
+| `publications_stand`, with seed 91 | An issuer whose clock was two days fast rightly refused nine dates as past. | The checker's fault, and not mended |
+
+No run with `--rollouts --remote --earlier` was judged. In one that was stopped, a member behind a gateway of 3f2bd40 was still waiting for the staged bundle, as the manual says that it must.
+`converges` does not allow for that.
+
+### What earlier releases stored
+
+Each of 5574b7b, 007dd0e, c62db97 and 3f2bd40 made 72 publications in three classes, a rotation, a parcel and two devices, of which one was killed. d3fc6083 showed the same log, versions and bytes.
+It served a newcomer from one of those devices and imported the parcel. It then published, rotated, staged, promoted and passed the audit.
