@@ -81,3 +81,16 @@ Three runs cannot tell those from chance, since the time for a stamp is random. 
 | `publish` alone | Base64 | 235, 294, 143 (223, 287, 415) | 298, 289, 304 (365, 360, 330) | 675, 985, 864 (1155, 1052, 1312) | 993, 1086, 994 (1421, 1348, 1382) |
 | `publish` alone | Noise | 199, 140, 179 (308, 176, 75) | 158, 229, 225 (178, 306, 189) | 517, 498, 388 (487, 497, 517) | 517, 475, 481 (520, 590, 581) |
 | Multicast at 3 Mbit/s | Noise | 384, 708, 422 (246, 176, 269) | 480, 513, 309 (423, 504, 347) | 29438, 30508, 30352 (30409, 31652, 31477) | 908, 801, 1021 (857, 1016, 901) |
+
+## With rollouts in the program
+
+d3fc6083 and 3f2bd40 ran in turn on 32 idle cores, with `--links udp --seed 61`. These are all three runs, in milliseconds, with 3f2bd40's in brackets.
+The third run of d3fc6083 waited 30 s for the host's processors, and no other waited over 6 s. The median for an edit of noise is a tenth slower, and the two ranges overlap.
+
+| File | 20 kB | Its edit | 8 MB | Its edit |
+|---|---|---|---|---|
+| Text | 177, 125, 193 (166, 109, 191) | 238, 182, 221 (190, 266, 272) | 1434, 1517, 1913 (1803, 1818, 1873) | 700, 720, 1024 (984, 885, 967) |
+| JSON | 92, 108, 232 (121, 138, 91) | 234, 213, 242 (247, 245, 437) | 1614, 1658, 1934 (2018, 1983, 1985) | 476, 571, 639 (762, 574, 780) |
+| `tar.gz` | 176, 200, 154 (184, 169, 316) | 264, 300, 283 (319, 277, 366) | 1074, 1143, 1025 (1329, 1174, 1295) | 5423, 5559, 6449 (10327, 10158, 10570) |
+| Base64 | 177, 202, 215 (204, 131, 159) | 287, 288, 291 (362, 191, 313) | 850, 892, 836 (1187, 1052, 1246) | 974, 1038, 1108 (1330, 1391, 1460) |
+| Noise | 95, 151, 158 (149, 145, 150) | 174, 174, 170 (148, 193, 157) | 475, 428, 1023 (636, 492, 568) | 705, 500, 914 (705, 527, 643) |
