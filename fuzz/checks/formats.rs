@@ -56,7 +56,7 @@ pub fn statements(data: &[u8]) {
             }
             Forgery::Extended { statement, fields } => {
                 let original = *pick(&genuine, statement);
-                let fields: BTreeMap<u8, u8> = fields.into_iter().map(|(id, value)| (67 + id % 61, value)).collect();
+                let fields: BTreeMap<u8, u8> = fields.into_iter().map(|(id, value)| (73 + id % 55, value)).collect();
                 let tail = fields.iter().flat_map(|(id, value)| [*id, 1, *value]);
                 let Some(extended) = sign_like(original, &original.body().into_iter().chain(tail).collect::<Vec<_>>())
                 else {
@@ -113,7 +113,7 @@ pub fn survives_a_thief(statements: Vec<Statement>) {
     let repeated = device.node.status(device.now).classes;
     device.import(SCENE.overruling.clone());
     let classes = device.node.status(device.now).classes;
-    for release in SCENE.releases.iter().filter(|release| release.version.epoch() == 2) {
+    for release in SCENE.newest_after_rotation() {
         // A repeat undoes no later decision, and a device cannot tell a thief's from the operator's.
         let before = &repeated[&release.class];
         assert!(before.version == Some(release.version) || before.state == ClassState::Disputed, "{repeated:?}");

@@ -8,7 +8,6 @@ use arbitrary::Arbitrary;
 use driftcast::link::control::{self, Control, Terms};
 use driftcast::link::cookie::Cookies;
 use driftcast::link::gateway::{Bulletin, Desk, Editions, Editor, Pass, Shared, Target, saved};
-use driftcast_core::Uptime;
 use driftcast_core::node::{LinkConfig, LinkKind};
 use driftcast_store::locked;
 
@@ -30,7 +29,7 @@ pub struct Office {
 
 impl Office {
     pub fn open(station: Station, file: &[u8]) -> Self {
-        let shared = Arc::new(Shared::new(WIRE, Bulletin::new(Cookies::new(&[file.len() as u8; 64]))));
+        let shared = Arc::new(Shared::new(WIRE, Bulletin::new(Cookies::new(&[file.len() as u8; 64])), u64::MAX));
         let told = saved::read(file, &shared.rows, station.now.uptime).unwrap_or_else(|| station.node.told());
         let (editor, desk) = (Editor::new(told, &shared), Desk::new(shared.clone(), 1));
         let mut office = Self { station, shared, sent: Vec::new(), editor, editions: Editions::default(), desk };
@@ -56,7 +55,7 @@ impl Office {
         let now = self.station.now.uptime;
         // The first edit may order a stock.
         for _ in 0..2 {
-            self.editor.edit(&mut self.station.node, now, Uptime(0), &self.shared);
+            self.editor.edit(&mut self.station.node, now, &self.shared);
             self.station.run_jobs();
         }
         self.shared.rows.shards().for_each(|mut shard| shard.remove_lapsed(now));

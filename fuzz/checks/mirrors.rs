@@ -18,7 +18,7 @@ static MIRRORS: LazyLock<Vec<BTreeMap<String, Vec<u8>>>> = LazyLock::new(|| {
         let offer = writer.node.offer();
         let heartbeats = merge_heartbeats(&offer.trust, offer.heartbeats.into_iter());
         let is_given = |spec: &driftcast_core::payload::PayloadSpec| offer.payloads.contains_key(&spec.id);
-        let releases = merge_releases(&offer.trust, &heartbeats, offer.releases.into_iter(), is_given);
+        let releases = merge_releases(&offer.trust, &heartbeats, &[], &offer.releases, is_given);
         let head = Head::new(&offer.trust, &releases, is_given);
         let mut files =
             BTreeMap::from([("head".into(), head.to_bytes()), ("heartbeats".into(), heartbeats.to_bytes())]);
@@ -45,7 +45,7 @@ pub fn mirrors(data: &[u8]) {
     read(&mut device, MIRRORS.last().unwrap(), &Default::default());
     referee.check(&device);
     let classes = device.node.status(device.now).classes;
-    for release in SCENE.releases.iter().filter(|release| release.version.epoch() == 2) {
+    for release in SCENE.newest_after_rotation() {
         assert_eq!(classes[&release.class].version, Some(release.version), "{classes:?}");
     }
 }
@@ -66,11 +66,19 @@ fn read(device: &mut Station, files: &BTreeMap<String, Vec<u8>>, [of_head, of_he
     }
     let given = head.releases.iter().filter_map(|entry| Some(entry.given(device.node.release_of(entry)?)));
     let given: Vec<_> = given.flatten().map(|spec| spec.id).collect();
-    let (failures, since) = (|id| given.contains(&id).then_some(0), device.now.uptime);
+    let (failures, since) = (|id, _| given.contains(&id).then_some(0), device.now.uptime);
     let (allowance, most_bytes) = (Allowance::UNLIMITED, 5_000);
     for draw in 0..12 {
         device.run_jobs();
-        let mirror = MirrorState { failures: &failures, since, allowance, relays_all: true, most_bytes, draw };
+        let mirror = MirrorState {
+            is_absent: &|id| !given.contains(&id),
+            failures: &failures,
+            since,
+            allowance,
+            relays_all: true,
+            most_bytes,
+            draw,
+        };
         let Some(mut order) = device.node.next_order(device.now, &mirror) else { break };
         let Some(file) = files.get(&order.reader.file().path()) else { break };
         let range = edited(&file[order.bytes.start as usize..order.bytes.end as usize], of_blocks);

@@ -35,6 +35,11 @@ pub struct Scene {
 }
 
 impl Scene {
+    /// Each class's newest release, as the rotation signed it again. That leaves out the shortcuts below them.
+    pub fn newest_after_rotation(&self) -> impl Iterator<Item = &Release> {
+        self.releases.iter().filter(|release| release.version.epoch() == 2 && !release.lineage.is_superseded)
+    }
+
     fn new() -> Self {
         // Every stamp is right, so that edited heads reach the signature check.
         let (rig, lists) = (Rig::with(1, &Setup { stamp_bits: 0, ..quick() }), [0, 1, 2, 3].map(list));

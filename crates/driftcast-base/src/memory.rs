@@ -40,6 +40,11 @@ pub fn for_commons(limit_bytes: u64) -> u64 {
     if share_bytes < COMMONS_BYTES[0] { 0 } else { share_bytes.min(COMMONS_BYTES[1]) }
 }
 
+/// What the guests of one UDP link may take. A small device is no gateway, and needs the rest for its own bundles.
+pub fn for_guests(limit_bytes: u64) -> u64 {
+    (limit_bytes / 8).max(limit_bytes.saturating_sub(RESERVED_BYTES) / 4 * 3)
+}
+
 /// Whether a device has the memory to solve several blocks at once.
 pub fn allows_parallel_blocks(limit_bytes: u64) -> bool {
     limit_bytes >= FETCHING_BYTES

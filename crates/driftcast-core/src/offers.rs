@@ -13,6 +13,8 @@ pub enum Reason {
     StandIn,
     /// The holder lacks the later one's checkpoint. It has this one's, from which the steps lead on.
     Donor,
+    /// The later one returns to this one's bundle, so the holder needed none of its steps, and can give only these payloads.
+    Original,
 }
 
 /// The best of `former` to offer in place of `later`. `is_held` says which payloads the holder has whole.
@@ -23,11 +25,12 @@ pub fn best<'a>(
     is_held: impl Fn(&PayloadSpec) -> bool + Copy,
 ) -> Option<&'a Release> {
     let is_whole = |release: &Release| release.len == 0 || release.whole().all(is_held);
-    if reason == Reason::StandIn && is_whole(later) {
+    if matches!(reason, Reason::StandIn | Reason::Original) && is_whole(later) {
         return None;
     }
     let serves = |it: &&Release| match reason {
-        Reason::Shortcut => it.urgent == later.urgent && later.urgent != Version::NONE,
+        Reason::Shortcut => it.urgent == later.urgent && later.urgent != Version::NONE && !later.retires,
+        Reason::Original => it.sha256 == later.sha256 && is_whole(it),
         Reason::StandIn => is_whole(it) || (is_deliverable(it, is_held) && !is_deliverable(later, is_held)),
         Reason::Donor => is_held(&it.checkpoint.payload) && later.offset_of(it.checkpoint.position).is_some(),
     };

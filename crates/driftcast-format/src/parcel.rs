@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::statement::{Release, Statement};
+use crate::statement::Statement;
 use crate::{Blob, encoding, memo};
 
 /// How a parcel of any format starts.
@@ -16,9 +16,6 @@ const FORMAT: u8 = 1;
 /// The most that a parcel's statements take. It is room for every class's releases and thousands of rotations.
 const MAX_STATEMENT_BYTES: u64 = 4_000_000;
 const MAX_NUMBER_BYTES: u64 = 10;
-/// A parcel has no shortcut past routine releases of up to this size. The reserve of a budget of 100 kB a day pays for
-/// this much, and any link carries it in seconds.
-const CHEAP_BYTES: u64 = 5_000;
 
 /// Nothing in a parcel is trusted: a node checks it as it would check frames.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -172,12 +169,6 @@ impl OpenParcel {
             payloads: self.payloads.into_iter().map(load).collect::<io::Result<_>>()?,
         })
     }
-}
-
-/// Whether a parcel should have an urgent release beside the routine one that has replaced it, for whoever imports it to
-/// pass on over a slow link or a spent budget.
-pub fn is_worth_carrying(urgent: &Release, newest: &Release) -> bool {
-    urgent.version.epoch() == newest.version.epoch() && !newest.retires && urgent.is_shorter_than(newest, CHEAP_BYTES)
 }
 
 /// Reads a value of at most `max_bytes` from the front of `rest`.

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use crate::memo;
 use crate::payload::PayloadId;
 use crate::statement::{Draw, Release, Trust};
-use crate::{Blob, Boot, ClassName, Version};
+use crate::{Blob, Boot, ClassName, Timestamp, Version};
 
 /// Names an object that the node keeps. All of them can be fetched or rebuilt, and are checked when read.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,6 +24,8 @@ pub enum Key {
     Journal(PayloadId),
     /// The last heartbeat, and what is known about the clock.
     Notes,
+    /// The versions, revocations and doubts that the device has heard of and not got past.
+    Heard,
     /// What a listener has of a beam's fountain.
     Fountain,
 }
@@ -77,7 +79,7 @@ pub trait Storage: Send + Sync {
         self.read(key, None).map(Blob::from)
     }
 
-    /// Writes an object atomically. [`Key::Notes`], and any that replaces another, is durable at once. A power cut
+    /// Writes an object atomically. [`Key::Notes`], [`Key::Heard`] and any that replaces another are durable at once. A power cut
     /// may lose or tear the others until [`Self::sync_one`] has nothing left to do.
     fn write(&self, key: &Key, bytes: Bytes) -> Result<(), StorageError>;
 
@@ -118,6 +120,12 @@ pub trait Storage: Send + Sync {
     /// As [`Self::open`], for a class's active bundle.
     fn open_active(&self, class: &ClassName) -> Result<Blob, StorageError> {
         self.read_active(class).map(Blob::from)
+    }
+
+    /// Whether this release, which has been activated, is a retirement that removed nothing: its class has only been
+    /// staged for other devices.
+    fn is_none_yet(&self, _release: &Release) -> bool {
+        false
     }
 
     /// Whether a bundle of this class must pass [`Self::run_check`] before it becomes active.
@@ -166,6 +174,11 @@ pub trait Storage: Send + Sync {
 
     /// Keeps a spare of what is known about the clock, where it outlives the loss of [`Key::Notes`].
     fn save_clock(&self, _bytes: Bytes) -> Result<(), StorageError> {
+        Ok(())
+    }
+
+    /// Keeps [`Floor::complete_since`]. A store that does not makes each new class wait for a fresh statement.
+    fn save_complete_since(&self, _date: Option<Timestamp>) -> Result<(), StorageError> {
         Ok(())
     }
 
@@ -222,6 +235,8 @@ impl VerifiedBundle {
 pub struct Floor {
     /// False if the floor was lost: a class that is not listed may then have had any version.
     pub enrolled: bool,
+    /// If it was lost: a signed date that is known to be later. It has missed no release that was signed since.
+    pub complete_since: Option<Timestamp>,
     /// A class that has never had a version active is not listed.
     pub versions: BTreeMap<ClassName, Version>,
     /// Releases that the device may not go below, although they are not known to be the highest that it had: those of
@@ -272,6 +287,8 @@ pub struct Recovered {
     pub has_more: bool,
     /// The contents of [`Key::Notes`], unchecked.
     pub notes: Option<Bytes>,
+    /// The contents of [`Key::Heard`], unchecked.
+    pub heard: Option<Bytes>,
     /// The contents of [`Key::Fountain`], unchecked.
     pub fountain: Option<Bytes>,
     /// What [`Storage::save_clock`] was last given, unchecked.
@@ -298,6 +315,7 @@ impl Recovered {
             journals,
             has_more,
             notes,
+            heard: None,
             fountain: None,
             spare_clock,
             boot,

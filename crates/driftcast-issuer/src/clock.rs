@@ -30,7 +30,7 @@ impl Moment {
 /// The earliest and the latest time that another clock can have shown at some moment, in microseconds since 1970.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClockReading {
-    moment: Moment,
+    pub(crate) moment: Moment,
     pub(crate) earliest_us: u64,
     pub(crate) latest_us: u64,
 }

@@ -1,6 +1,7 @@
 //! What can go wrong for an issuer, in words for its operator.
 
 use std::io;
+use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -23,10 +24,12 @@ pub enum IssuerError {
     #[error("{}: {cause}", path.display())]
     Io { path: PathBuf, cause: io::Error },
     #[error(
-        "another process has kept {} locked for {} s; if `driftcast issuer run` is paused, resume or end it",
+        "{} has kept {} locked for {} s. If it is paused or stuck, resume or end it, which loses nothing, and run this \
+         again",
+        .1.map_or("another `driftcast issuer` command or daemon".into(), |id| format!("process {id}")),
         .0.display(), LOCK_LIMIT.as_secs()
     )]
-    Locked(PathBuf),
+    Locked(PathBuf, Option<u32>),
     #[error("{} is not an issuer's directory; `driftcast issuer init` makes one", .0.display())]
     NotAnIssuer(PathBuf),
     #[error("{} belongs to an existing issuer, and is left as it is", .0.display())]
@@ -53,6 +56,11 @@ pub enum IssuerError {
         "{0} has no panel of approvers, so there is nobody to propose it to; `driftcast issuer rotate --panel` gives it one"
     )]
     NoPanel(ClassName),
+    #[error(
+        "{0} needs its panel, which an earlier Driftcast left out of the newest root; run `driftcast issuer rotate`, \
+         which brings the panel back, and then pass --propose"
+    )]
+    LostPanel(ClassName),
     #[error(
         "the root lets no key sign {0}, since a fleet with approvers lists its classes. Add it with `driftcast issuer \
          rotate` and --allow-class {0}, or --panel FILE={0}"
@@ -151,8 +159,14 @@ pub enum IssuerError {
     )]
     Restored(ClassName),
     #[error(
-        "{class} was not published: this log has no record of how epoch {epoch} ended, so the fleet may have a \
-         revocation of {class} that it lacks. Publish a bundle that includes every revocation with --urgent, once"
+        "{0} was not published: this issuer's directory has lost its latest releases, as to a backup, so the fleet may have \
+         a revocation of {0} that this bundle lacks. Publish a bundle that includes every revocation with --urgent, once"
+    )]
+    SetBack(ClassName),
+    #[error(
+        "{class} was not published: this log has no record of how epoch {epoch} began or ended, as in a delegate's new \
+         directory, so the fleet may have a revocation of {class} that it lacks. Publish a bundle that includes every \
+         revocation with --urgent, once"
     )]
     MissedEpoch { class: ClassName, epoch: u32 },
     #[error(
@@ -161,6 +175,17 @@ pub enum IssuerError {
          --state s3://BUCKET/PREFIX` with that bucket. If no machine uses it any more, run `driftcast issuer rotate`"
     )]
     Apart,
+    #[error(
+        "{class} was not rolled back: that would undo what was published urgently as version {versions}. Publish a \
+         corrected file that keeps every revocation, or give that up with --urgent --undo {versions}",
+        versions = revocations.iter().map(Version::to_string).collect::<Vec<_>>().join(",")
+    )]
+    Undoes { class: ClassName, revocations: Vec<Version> },
+    #[error(
+        "the release built for {0} would change more than was asked, so it was not signed. Publish the class with \
+         --urgent, and please report this bug"
+    )]
+    Overreaches(ClassName),
     #[error("this issuer has published no class {0}")]
     NoClass(ClassName),
     #[error(
@@ -195,6 +220,26 @@ pub enum IssuerError {
     MaybeShared(Box<IssuerError>),
     #[error("the new root is signed, but one of the old root keys must sign it once more to seal it")]
     Unsealed,
+    #[error(
+        "a revocation of keys waits in {}, and this root would cancel it. Have that one signed and accepted, or run \
+         `driftcast issuer revoke` again. Only if no key was stolen, delete that file", .0.display()
+    )]
+    RevocationWaits(PathBuf),
+    #[error(
+        "a revocation of keys waits in {}, and this one would replace it and do less. Run `driftcast issuer revoke` with \
+         {flags} too. Only if that was a mistake, delete the file", path.display()
+    )]
+    RevokesLess { path: PathBuf, flags: String },
+    #[error(
+        "a machine of this bucket has proposed a revocation of keys, and this root would cancel it. Have that one signed \
+         and accepted there, or run `driftcast issuer revoke`, which takes every option of `rotate`"
+    )]
+    RevocationAnnounced,
+    #[error(
+        "an earlier program left a root in {}, which does not say whether it is a revocation of keys. If a key was \
+         stolen, run `driftcast issuer revoke`. Otherwise have that root signed and accepted, or delete the file", .0.display()
+    )]
+    MayRevoke(PathBuf),
     #[error("the new root follows epoch {proposed}, but this issuer is at epoch {current}; start the rotation again")]
     StaleProposal { proposed: u32, current: u32 },
     #[error("the release built for {0} does not rebuild its bundle, so it was not signed; please report this bug")]
@@ -220,6 +265,11 @@ pub enum IssuerError {
 }
 
 impl IssuerError {
+    /// Whether a disk, or the user's share of it, has no room.
+    pub fn is_full_disk(&self) -> bool {
+        matches!(self, Self::Io { cause, .. } if matches!(cause.kind(), StorageFull | QuotaExceeded))
+    }
+
     /// For a change of which nobody needs to know whether it was saved.
     pub(crate) fn into_cause(self) -> Self {
         match self {

@@ -77,6 +77,11 @@ impl Paths {
         self.floor.join("issuer-arrivals")
     }
 
+    /// Names the directory that uses the spare, if that is not beside it.
+    pub(crate) fn owner(&self) -> PathBuf {
+        self.floor.join("issuer-owner")
+    }
+
     /// The two copies of the spare, which are written in this order.
     pub(crate) fn spare_copies(&self) -> [PathBuf; 2] {
         ["issuer-a", "issuer-b"].map(|name| self.floor.join(name))
@@ -160,9 +165,13 @@ pub(crate) fn read_json<T: DeserializeOwned>(disk: &dyn Disk, path: &Path, expec
 }
 
 pub(crate) fn write_json(disk: &dyn Disk, path: &Path, body: &impl Serialize, access: Access) -> Result<()> {
+    disk.replace(path, to_json(body), access).at(path)
+}
+
+pub(crate) fn to_json(body: &impl Serialize) -> Bytes {
     let text =
         serde_json::to_string_pretty(&Numbered { format: JSON_FORMAT, body }).expect("our types always serialise");
-    disk.replace(path, (text + "\n").into(), access).at(path)
+    (text + "\n").into()
 }
 
 pub(crate) fn exists(disk: &dyn Disk, path: &Path) -> Result<bool> {

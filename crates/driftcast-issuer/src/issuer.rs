@@ -4,7 +4,9 @@ use std::path::Path;
 use std::sync::Arc;
 
 use driftcast_format::parcel::Parcel;
-use driftcast_format::statement::{Audience, HeartbeatBody, Release, RolloutTerms, Statement, Trust, TrustFile};
+use driftcast_format::statement::{
+    Audience, HeartbeatBody, PublicKey, Release, RolloutTerms, Statement, Trust, TrustFile,
+};
 use driftcast_format::{Bytes, ClassName, Timestamp, Version};
 use driftcast_store::Disk;
 
@@ -30,9 +32,10 @@ use crate::roots::change::Change;
 use crate::roots::proposal::Proposal;
 use crate::roots::revocation::{self, Candidate, Revocation};
 use crate::roots::rotate::{self, Rotation};
+use crate::roots::waiting;
 use crate::setup::{self, Joining, Setup};
 use crate::store::{self, Store};
-use crate::{Entropy, Heard, IssuerError, Moment, Paths, Result};
+use crate::{Consent, Entropy, Heard, IssuerError, Moment, Paths, Result};
 
 /// A handle on an issuer's directory and its store. It caches no state, so any number may be in use at once.
 #[derive(Clone)]
@@ -96,6 +99,11 @@ impl Issuer {
     /// Gives the reason that the log keeps, under a signature, for each decision or root. It is never sent.
     pub fn with_note(self, note: Option<Note>) -> Self {
         Self(Machine { log_note: note, ..self.0 })
+    }
+
+    /// Gives the operator's word for what a decision would otherwise be refused for.
+    pub fn with_consent(self, consent: Consent) -> Self {
+        Self(Machine { consent, ..self.0 })
     }
 
     /// The address of the shared store, or `None` if the state is in the directory.
@@ -291,7 +299,7 @@ impl Issuer {
     }
 
     /// As [`Self::settle`], and returns the losers. One may have come since the operator looked, so it fails unless `over`
-    /// names them all. With none named, it fails if there are several and one would lose an urgent decision.
+    /// names them all. With none named, it fails if one would lose an urgent decision.
     pub fn settle_over(&self, class: &ClassName, winner: Version, over: &[Version]) -> Result<Vec<Contender>> {
         let ledger = signing::renewed_ledger(&self.0)?;
         let known = ledger.state.classes.get(class).ok_or_else(|| IssuerError::NoClass(class.clone()))?;
@@ -300,10 +308,8 @@ impl Issuer {
             return Err(IssuerError::NotInForce(class.clone(), winner));
         }
         let Outcome { winner, losers, .. } = known.history.outcome(&ledger.trusts(class));
-        let loses_urgent = |loser: &Mark| {
-            loser.urgent() != Version::NONE && winner.iter().all(|(it, _)| it.urgent() != loser.urgent())
-        };
-        let needs_name = |loser: &&Mark| !over.is_empty() || (losers.len() > 1 && loses_urgent(loser));
+        let needs_name =
+            |loser: &&Mark| !over.is_empty() || winner.iter().all(|(won, _)| known.history.loses_urgent(loser, won));
         if let Some(unnamed) = losers.iter().filter(needs_name).find(|loser| !over.contains(&loser.id().version)) {
             return Err(IssuerError::UnnamedLoser(class.clone(), unnamed.id().version));
         }
@@ -372,6 +378,11 @@ impl Issuer {
         signing::heartbeat(&self.0, now)
     }
 
+    /// A heartbeat for each delegated key on this machine that has a class to vouch for.
+    pub fn delegates_heartbeats(&self, now: Timestamp) -> Result<Vec<Statement>> {
+        Ok(crate::feed::delegate::heartbeats(&self.0, now)?.unwrap_or_default())
+    }
+
     /// The roots, and each class's release with its payloads. A class whose payloads cannot be had is left out.
     pub fn export(&self) -> Result<Parcel> {
         Ok(self.export_with_gaps()?.parcel)
@@ -399,7 +410,14 @@ impl Issuer {
 
     /// What `revocation` would do with the last decision that the log has of each class. Nothing changes.
     pub fn candidates(&self, revocation: &Revocation) -> Result<Vec<Candidate>> {
-        Ok(revocation::judge(&self.0, &self.0.look()?, revocation))
+        self.candidates_without(revocation, &[])
+    }
+
+    /// As [`Self::candidates`], for a revocation that is also to `remove` these keys. It fails if the root lacks one.
+    pub fn candidates_without(&self, revocation: &Revocation, remove: &[PublicKey]) -> Result<Vec<Candidate>> {
+        let ledger = self.0.look()?;
+        rotate::check_removals(ledger.trust.root(), remove)?;
+        Ok(revocation::judge_without(&self.0, &ledger, revocation, |key| remove.contains(&key)))
     }
 
     /// The names that `revocation` trusts and that fit no candidate.
@@ -421,7 +439,7 @@ impl Issuer {
         now: Timestamp,
         entropy: Entropy<'_>,
     ) -> Result<Proposal> {
-        rotate::propose(&self.0, change, root_keys, now, entropy)
+        rotate::propose(&self.0, change, root_keys, now, entropy).inspect(|it| waiting::announce(&self.0, it))
     }
 
     /// Moves to a sealed root. The root and the releases signed under it are committed together.

@@ -67,6 +67,7 @@ mod roots;
 mod setup;
 mod stamp;
 pub mod store;
+mod tenure;
 
 pub use audit::own_log::OwnLog;
 pub use audit::{Audit, AuditedLine, Fault, MAX_TRAIL_BYTES, Proof, Trail, TrailError};
@@ -79,6 +80,7 @@ pub use files::{Paths, ROLLOUT_STATE_FORMAT, STATE_FORMAT};
 pub use issuer::Issuer;
 pub use naming::DecisionName;
 pub use outbox::{Cursor, Export};
+pub use publish::permit::Consent;
 pub use publish::rollout::RolloutRefusal;
 pub use publish::schedule::Due;
 pub use publish::{Content, Decision, Follows, Publication, Start, advice, guard};
@@ -94,10 +96,11 @@ pub use roots::epoch_note::EpochNote;
 pub use roots::proposal::Proposal;
 pub use roots::revocation::{Candidate, Fate, Revocation};
 pub use roots::rotate::Rotation;
+pub use roots::waiting::UnmetRevocation;
 pub use setup::{Joining, Setup};
 
 /// How many classes devices keep track of in one epoch, counting those that have ended.
-const MAX_NAMES: usize = 256;
+pub const MAX_NAMES: usize = 256;
 
 /// A source of 32 secret random bytes at a time.
 pub type Entropy<'a> = &'a mut dyn FnMut() -> [u8; 32];

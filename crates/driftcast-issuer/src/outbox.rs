@@ -3,18 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::task::Poll;
 
-use driftcast_format::parcel::{self, Parcel, ParcelPayload};
+use driftcast_format::parcel::{Parcel, ParcelPayload};
 use driftcast_format::payload::{PayloadId, PayloadSpec};
-use driftcast_format::statement::Release;
-use driftcast_format::{Bytes, ClassName, Version};
+use driftcast_format::statement::{Kind, Release, Statement};
+use driftcast_format::{Bytes, ClassName};
 
 use crate::replica::downloads::{self, Downloads};
 use crate::replica::ledger::Ledger;
 use crate::replica::machine::Machine;
-use crate::replica::shelf::Shelf;
 use crate::replica::state::Entry;
 use crate::replica::stores::Stores;
-use crate::replica::{signing, upkeep};
+use crate::replica::{shortcuts, signing, upkeep};
 use crate::store::Head;
 use crate::{IssuerError, Result};
 
@@ -39,7 +38,7 @@ pub struct Cursor {
     /// The releases that were held back for want of a payload, and whether the relay has since heard of each anyway.
     withheld: BTreeMap<ClassName, (Release, bool)>,
     /// The releases whose payloads are being downloaded.
-    begun: BTreeMap<ClassName, (Entry, Release)>,
+    begun: BTreeMap<ClassName, Outgoing>,
     /// The classes whose release was handed over without some payload of its staged release.
     unstaged: BTreeSet<ClassName>,
 }
@@ -66,37 +65,34 @@ pub(crate) fn export(machine: &Machine) -> Result<Export> {
     until_steady(machine, read, |ledger| match pack(&machine.stores, ledger, &mut Cursor::default(), None, true) {
         (_, Some(outage @ IssuerError::Unavailable { .. })) => Err(outage),
         (mut export, _) => {
-            for (class, (entry, newest)) in ledger.offers().filter(|(class, _)| !export.lacking.contains(class)) {
-                // No device needs it to be up to date, so a failure to read it stops nothing.
-                let _ = add_shortcut(&machine.stores, ledger, (class, entry, newest), &mut export.parcel);
-            }
+            // The shortcuts go last, so that a class's first release in a parcel is its newest.
+            let is_newest = |statement: &Statement| ledger.offers().any(|(_, (_, it))| it.statement() == statement);
+            export.parcel.statements.sort_by_cached_key(|it| it.head().kind == Kind::Release && !is_newest(it));
             Ok((export.lacking.clone(), export))
         }
     })
 }
 
-/// Adds the urgent release that routine ones have replaced, with the payloads that bring it to a device which had the
-/// one before, if those are the shorter way. A gateway can then pass it on where the newest would cost too much.
-fn add_shortcut(
-    stores: &Stores,
-    ledger: &Ledger,
-    (class, entry, newest): (&ClassName, &Entry, &Release),
-    parcel: &mut Parcel,
-) -> Result<()> {
-    if [Version::NONE, newest.decision()].contains(&newest.urgent) {
-        return Ok(());
+/// A release to hand over, and where its payloads are.
+#[derive(Clone, Debug)]
+struct Outgoing {
+    entry: Entry,
+    release: Release,
+    /// How many of its payloads go with it.
+    payloads: usize,
+}
+
+impl Outgoing {
+    fn whole(entry: &Entry, release: &Release) -> Self {
+        Self { entry: entry.clone(), release: release.clone(), payloads: release.payloads().count() }
     }
-    let shelf = Shelf::open(stores, &ledger.trust, class, Some(entry))?;
-    let is_shortcut = |it: &&Release| it.decision() == newest.urgent && parcel::is_worth_carrying(it, newest);
-    let Some(urgent) = shelf.releases.iter().find(is_shortcut) else { return Ok(()) };
-    let steps = urgent.payloads().take(urgent.segments.len().max(1));
-    let extra = steps.filter(|spec| newest.all_payloads().all(|own| own != *spec));
-    let payloads = extra.map(|spec| downloads::read_from(&shelf, spec)).collect::<Result<Vec<_>>>()?;
-    if let Some(payloads) = payloads.into_iter().collect::<Option<Vec<_>>>() {
-        parcel.statements.push(urgent.statement().clone());
-        parcel.payloads.extend(payloads);
+
+    /// The urgent release that routine ones have replaced, with the payloads that bring it to a device which had one
+    /// before it. It goes however little has followed, since a device's check may reject that.
+    fn shortcut(stores: &Stores, ledger: &Ledger, entry: &Entry, newest: &Release) -> Option<Self> {
+        let (entry, release) = shortcuts::find(stores, ledger, entry, newest)?;
+        ledger.trust.upholds(&release).then(|| Self { entry, payloads: release.segments.len().max(1), release })
     }
-    Ok(())
 }
 
 /// Repeats `work` while a class whose files it missed has been published since, which may have removed them.
@@ -143,7 +139,7 @@ pub(crate) fn news(
             (export, failure) = pack(&machine.stores, &ledger, cursor, Some(downloads), true);
         }
         let unsent = ledger.offers().filter(|(_, (_, release))| !cursor.has_handed_all_of(release));
-        let unsent = unsent.map(|(_, (_, release))| release).chain(cursor.begun.values().map(|(_, release)| release));
+        let unsent = unsent.map(|(_, (_, release))| release).chain(cursor.begun.values().map(|it| &it.release));
         downloads.keep_only(unsent.flat_map(|release| release.all_payloads()));
     }
     // A machine that only relays has no publication to clear its cache.
@@ -199,8 +195,9 @@ impl Search {
 /// A release that lacks a payload is left for the next call: devices that heard of a decision which nobody can deliver
 /// would refuse the one before it. A repeat may go alone, if `sends_bare_repeats`, since devices have its payloads.
 ///
-/// A release that is being downloaded goes before its routine successor, which may be far larger. For the same reason
-/// a general release never waits for the payloads of its staged one. It is handed over again when those are all here.
+/// A revocation, or a release that is being downloaded, goes before its routine successor, which may be far larger. For
+/// the same reason a general release never waits for the payloads of its staged one. It is handed over again when those
+/// are all here.
 fn pack(
     stores: &Stores,
     ledger: &Ledger,
@@ -218,12 +215,17 @@ fn pack(
     // A retirement frees the slot that a new class may need.
     unsent.sort_by_key(|(_, (entry, release))| (!release.retires, !entry.mark.is_urgent()));
     let begun = std::mem::take(&mut cursor.begun);
-    let unsent = unsent.into_iter().flat_map(|(class, (entry, release))| {
-        let earlier = begun.get(class).filter(|(_, it)| it.version < release.version && it.urgent == release.urgent);
-        let earlier = earlier.map(|(entry, release)| (class, entry, release, true));
-        earlier.into_iter().chain([(class, entry, release, false)])
+    let with_earlier = unsent.into_iter().flat_map(|(class, (entry, release))| {
+        let brings_urgent = |it: &Release| it.urgent == release.urgent && (it == release || ledger.trust.upholds(it));
+        let earlier = match begun.get(class).filter(|it| brings_urgent(&it.release)) {
+            Some(begun) => (begun.release.version < release.version).then(|| begun.clone()),
+            None if cursor.releases.get(class).is_some_and(brings_urgent) => None,
+            None => Outgoing::shortcut(stores, ledger, entry, release),
+        };
+        earlier.map(|it| (class, it, true)).into_iter().chain([(class, Outgoing::whole(entry, release), false)])
     });
-    for (class, entry, release, is_superseded) in unsent {
+    for (class, outgoing, is_superseded) in with_earlier.collect::<Vec<_>>() {
+        let Outgoing { entry, release, payloads } = &outgoing;
         if cursor.begun.contains_key(class) {
             continue;
         }
@@ -232,11 +234,11 @@ fn pack(
             None => Poll::Ready(downloads::read(stores, class, entry, spec)),
         };
         // Even those that the relay was handed before: it evicts them if it hears a thief's release.
-        let Search { found, lacks, is_coming } = Search::of(release.payloads(), &mut read);
+        let Search { found, lacks, is_coming } = Search::of(release.payloads().take(*payloads), &mut read);
         let (is_lacking, may_come) = (!lacks.is_empty(), lacks.iter().any(Option::is_some));
-        failure = failure.or(lacks.into_iter().flatten().next());
+        failure = failure.or(lacks.into_iter().flatten().find(|_| !is_superseded));
         if is_coming {
-            cursor.begun.insert(class.clone(), (entry.clone(), release.clone()));
+            cursor.begun.insert(class.clone(), outgoing.clone());
         }
         if is_coming || (is_superseded && is_lacking) {
             continue;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use driftcast_format::statement::{PublicKey, ReleaseKey, RootBody, TrustFile};
 use driftcast_format::{MIN_MTU, Timestamp};
 use driftcast_store::disk::if_present;
-use driftcast_store::{Access, Disk, Lock};
+use driftcast_store::{Access, Disk};
 use serde::{Deserialize, Serialize};
 
 use crate::error::At;
@@ -21,6 +21,7 @@ use crate::replica::{authorship, format1, hearing, spare, trust_file};
 use crate::roots::proposal::Proposal;
 use crate::roots::rotate;
 use crate::store::{Directory, Store};
+use crate::tenure::Tenure;
 use crate::{Entropy, IssuerError, Paths, Result};
 
 /// The choices made once for a fleet.
@@ -120,7 +121,7 @@ pub(crate) fn init(
     set_aside_unlisted(&machine, proposal.body())?;
     keys.save(&paths.keys())?;
     proposal.write(&*machine.disk, &paths.proposal())?;
-    spare::write(&*machine.disk, paths, &state, machine.shared_address())?;
+    spare::write(&lock, paths, &state, machine.shared_address())?;
     let mut made = write_settings(&machine);
     drop(lock);
     if made.is_ok() && proposal.is_sealed() {
@@ -149,7 +150,7 @@ fn set_aside_unlisted(machine: &Machine, root: &RootBody) -> Result<()> {
 
 /// Makes the directory no issuer's again, unless its root may be in force. Returns whether it did.
 fn undo_init(machine @ Machine { disk, paths, .. }: &Machine, error: &IssuerError) -> Result<bool> {
-    let _lock = machine.lock()?;
+    let _lock = machine.lock_firmly()?;
     // A write to a shared store may yet arrive.
     let may_be_shared = machine.stores.remote.is_some() && matches!(error, IssuerError::Unfinished(_));
     if may_be_shared || files::exists(&**disk, &paths.catalog())? {
@@ -213,14 +214,14 @@ pub(crate) fn join(
     match spare::read(disk, paths)? {
         // A new delegate or sharer has forgotten nothing, so its missing spare must not pass for a restore.
         spare::Spare { state: Found::Nothing, .. } if is_delegate || machine.stores.remote.is_some() => {
-            spare::write(disk, paths, &state, machine.shared_address())?;
+            spare::write(&lock, paths, &state, machine.shared_address())?;
         }
         // The operator has left the store that the spare names, and that may hold more.
         spare::Spare { state: Found::Intact(mut kept), address: address @ Some(_), .. }
             if address != machine.shared_address() =>
         {
             kept.restores.notice();
-            spare::write(disk, paths, &kept, machine.shared_address())?;
+            spare::write(&lock, paths, &kept, machine.shared_address())?;
         }
         _ => {}
     }
@@ -330,11 +331,11 @@ fn note_authorship(machine: &Machine, ledger: &Ledger) -> Result<()> {
 
 /// Makes the directory name its new store, in which the state is at `generation` unless the spare says so already.
 fn leave_directory(moved: Machine, generation: Option<u64>) -> Result<Machine> {
-    let (disk, paths, lock) = (&*moved.disk, &moved.paths, moved.lock()?);
+    let (disk, paths, lock) = (&*moved.disk, &moved.paths, moved.lock_firmly()?);
     // Whatever was published here in the meantime is in the spare, and follows below.
     let kept = spare::read(disk, paths)?.state.intact().unwrap_or_default();
     let generation = generation.unwrap_or(kept.generation);
-    spare::write(disk, paths, &State { generation, ..kept }, moved.shared_address())?;
+    spare::write(&lock, paths, &State { generation, ..kept }, moved.shared_address())?;
     write_settings(&moved)?;
     let notice = files::encode(&State { moved_to: moved.shared_address(), ..State::default() });
     disk.replace(&paths.catalog(), notice, Access::Public).at(paths.catalog())?;
@@ -357,16 +358,17 @@ fn new_machine(disk: Arc<dyn Disk>, paths: &Paths, mtu: usize, remote: Option<Ar
         stores,
         name: None,
         log_note: None,
+        consent: crate::Consent::default(),
         only_looks: false,
         run: new_id(),
     })
 }
 
 /// Makes and locks the directory.
-fn claim(machine: &Machine, roots: &[Signed]) -> Result<Lock> {
+fn claim<'a>(machine: &'a Machine, roots: &[Signed]) -> Result<Tenure<'a>> {
     refuse_existing(machine, roots)?;
     machine.disk.create_dir_all(&machine.paths.dir, Access::Public).at(&machine.paths.dir)?;
-    let lock = machine.lock()?;
+    let lock = machine.lock_firmly()?;
     refuse_existing(machine, roots)?;
     Ok(lock)
 }

@@ -67,7 +67,7 @@ pub enum EventKind {
     Drew {
         draw: u64,
     },
-    /// A rotation gave the class's newest bundle a new version.
+    /// A rotation gave the class's newest bundle a new version, or its last urgent one a version below that.
     Resigned {
         class: String,
         version: u64,

@@ -18,6 +18,8 @@ use crate::patience::Patience;
 use crate::sealed::patiently;
 use crate::store::{SPARE_CLOCK, Store};
 
+/// What the node has learnt and cannot fetch again. These files are written durably, and never replaced unread.
+pub(crate) const NOTES: [Key; 2] = [Key::Notes, Key::Heard];
 /// A bad disk may leave one more such file at each start.
 const KEPT_UNREAD_NOTES: u32 = 8;
 
@@ -53,17 +55,16 @@ impl Store {
     }
 
     fn holds_notes(&self, path: &Path) -> bool {
-        is_unread_notes(path) || path == self.paths.cached(&Key::Notes)
+        is_unread_notes(path) || NOTES.iter().any(|key| path == self.paths.cached(key))
     }
 
     /// Moves notes that the node has not been given out of the way of newer ones.
-    pub(crate) fn spare_unread_notes(&self) -> io::Result<()> {
-        let notes = self.paths.cached(&Key::Notes);
-        if self.disk.is_set_aside(&notes)
+    pub(crate) fn spare_unread_notes(&self, notes: &Path) -> io::Result<()> {
+        if self.disk.is_set_aside(notes)
             && let Some(vacant) = (0..KEPT_UNREAD_NOTES)
                 .map(|number| self.paths.unread_notes(number))
                 .find(|path| self.disk.len_bytes(path).is_none())
-            && if_present(self.disk.rename(&notes, &vacant))?.is_some()
+            && if_present(self.disk.rename(notes, &vacant))?.is_some()
         {
             self.disk.set_aside([vacant]);
         }
@@ -91,10 +92,12 @@ pub(crate) fn read_cache(
     let fountain = files.iter().find(|path| **path == paths.cached(&Key::Fountain));
     let fountain = fountain.and_then(|path| patience.read(|| disk.read_if_present(path)).ok().flatten());
     let (Cached { releases, payloads, journals, .. }, mut rest) = read_objects(disk, &trust, floor, files, patience);
-    let notes_path = paths.cached(&Key::Notes);
-    let notes = patience.read(|| disk.read_if_present(&notes_path));
-    rest.unread.extend(unread_notes.into_iter().chain(notes.is_err().then_some(notes_path)));
-    let (notes, has_more) = (notes.ok().flatten(), !rest.unread.is_empty());
+    rest.unread.extend(unread_notes);
+    let [notes, heard] = NOTES.map(|key| {
+        let path = paths.cached(&key);
+        patience.read(|| disk.read_if_present(&path)).inspect_err(|_| rest.unread.push(path)).ok().flatten()
+    });
+    let has_more = !rest.unread.is_empty();
     let spare_clock = patiently(|| disk.read_if_present(&paths.floor.join(SPARE_CLOCK))).ok().flatten();
     let floor = floor.to_floor(&trust);
     (
@@ -105,6 +108,7 @@ pub(crate) fn read_cache(
             journals,
             has_more,
             notes,
+            heard,
             fountain,
             spare_clock,
             ..Recovered::enrolled(trust)

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::disk::{Access, Disk, Inode, Unsynced, if_present, parent, temp_path};
+use crate::disk::{Access, Disk, Inode, Unsynced, if_present, temp_path};
 use crate::error::{StoreError, cannot};
 use crate::floor::FloorRecord;
 use crate::meter::Meter;
@@ -48,6 +48,32 @@ impl Disbelief {
     }
 }
 
+/// Why the next start will withdraw every bundle.
+#[derive(Clone, Copy)]
+pub(crate) enum FloorTrouble {
+    Disbelieved(Disbelief),
+    /// Neither file is intact.
+    Lost,
+}
+
+impl FloorTrouble {
+    /// The trouble with files that have just been made in this way.
+    pub fn after(making: Making) -> Option<Self> {
+        (making == Making::Makeshift).then_some(Self::Disbelieved(Disbelief::Makeshift))
+    }
+
+    pub fn explain(self, paths: &Paths) -> String {
+        match self {
+            Self::Disbelieved(disbelief) => disbelief.explain(paths),
+            Self::Lost => format!(
+                "the floor in {} is gone and has not been written again, so the next start will withdraw every bundle; \
+                 mount its storage",
+                paths.floor.display()
+            ),
+        }
+    }
+}
+
 /// How the next files of a floor are to be taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Making {
@@ -59,7 +85,8 @@ pub(crate) enum Making {
     Makeshift,
 }
 
-/// What follows the record in each file. The [count of upgrades](upgrades) comes last, unless it is zero.
+/// What follows the record in each file. The [count of upgrades](upgrades) and [`FloorRecord::complete_since`] come
+/// last, as far as there are any.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 enum Origin {
     Makeshift,
@@ -68,9 +95,14 @@ enum Origin {
 }
 
 impl Making {
+    /// How a daemon makes a floor where it finds none.
+    pub fn first(disk: &dyn Disk, paths: &Paths) -> Self {
+        if disk.is_top_of_file_system(&paths.floor) { Self::Bound } else { Self::Makeshift }
+    }
+
     /// How the next files are made, given those that they replace, if these were made as `self` when last seen.
     pub fn next(self, disk: &dyn Disk, paths: &Paths) -> Self {
-        let mut next = Self::Makeshift;
+        let mut next = Self::first(disk, paths);
         for path in paths.floor_copies() {
             match File::read(disk, paths, &path) {
                 Ok(File::Intact(file)) => return file.making,
@@ -100,6 +132,8 @@ pub(crate) struct Found {
     pub making: Option<Making>,
     /// Whether each intact file has the origin that this program would give it.
     pub has_origin: bool,
+    /// Whether they were made for an [image](Making::Image), and have not been bound to a device since.
+    pub is_image: bool,
     /// Whether there is a file at all, even a damaged one.
     pub any_file: bool,
     /// Whether the second file is what a power cut leaves of the first one's twin before its sync.
@@ -112,14 +146,9 @@ struct Intact {
     disbelief: Option<Disbelief>,
     making: Making,
     has_origin: bool,
+    is_image: bool,
     /// Whether the device has marked it as older than a later floor.
     is_replaced: bool,
-}
-
-/// Whether the floor's directory is missing from beside the data's. Storage that is out would have left its mount point,
-/// or taken both, so a floor that is begun there is not makeshift.
-pub(crate) fn is_vacant(disk: &dyn Disk, paths: &Paths) -> bool {
-    parent(&paths.floor) == parent(&paths.data) && matches!(if_present(disk.list(&paths.floor)), Ok(None))
 }
 
 /// What one of the two paths holds.
@@ -193,6 +222,7 @@ impl Found {
             disbelief: intact().filter_map(|file| file.disbelief).max(),
             making: intact().next().map(|file| file.making),
             has_origin: intact().all(|file| file.has_origin),
+            is_image: intact().any(|file| file.is_image),
             copies: files.map(|file| Some(file?.record)),
             any_file,
             is_second_unfinished,
@@ -235,7 +265,8 @@ fn judge(
             None => (None, Making::Bound, false),
         },
     };
-    Ok(Intact { record: record.clone(), disbelief, making, has_origin, is_replaced: false })
+    let is_image = matches!(origin, Some(Origin::Placed(None))) && !has_origin;
+    Ok(Intact { record: record.clone(), disbelief, making, has_origin, is_image, is_replaced: false })
 }
 
 /// If an earlier release marked the floor as lying on a bare mount point: whether that release would still believe it.
@@ -263,9 +294,10 @@ fn is_second_unfinished(disk: &dyn Disk, paths: &Paths, first: &Intact) -> bool 
 fn encode(disk: &dyn Disk, paths: &Paths, path: &Path, record: &FloorRecord, making: Making) -> io::Result<Bytes> {
     let body = postcard::to_extend(&making.origin(disk, path)?, record.to_bytes()?);
     // A count that cannot be read now must not make this floor look old later.
-    let body = match upgrades::count(disk, paths).unwrap_or(u64::MAX) {
-        0 => body,
-        upgrades => body.and_then(|body| postcard::to_extend(&upgrades, body)),
+    let body = match (upgrades::count(disk, paths).unwrap_or(u64::MAX), record.complete_since) {
+        (0, None) => body,
+        (upgrades, None) => body.and_then(|body| postcard::to_extend(&upgrades, body)),
+        (upgrades, Some(date)) => body.and_then(|body| postcard::to_extend(&(upgrades, date), body)),
     };
     Ok(sealed::seal(&body.map_err(io::Error::other)?))
 }
@@ -278,12 +310,13 @@ struct Body {
 }
 
 fn decode(body: &[u8]) -> Option<Body> {
-    let (record, rest) = FloorRecord::take_from(body)?;
+    let (mut record, rest) = FloorRecord::take_from(body)?;
     if rest.is_empty() {
         return Some(Body { record, origin: None, upgrades: 0 });
     }
     let (origin, rest) = postcard::take_from_bytes(rest).ok()?;
-    let upgrades = if rest.is_empty() { 0 } else { postcard::from_bytes(rest).ok()? };
+    let (upgrades, rest) = if rest.is_empty() { (0, rest) } else { postcard::take_from_bytes(rest).ok()? };
+    record.complete_since = postcard::from_bytes(rest).ok();
     Some(Body { record, origin: Some(origin), upgrades })
 }
 

@@ -3,6 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use driftcast_format::ClassName;
 use driftcast_format::statement::FleetId;
 
 use crate::sealed::FORMAT;
@@ -40,6 +41,11 @@ pub enum StoreError {
          run `driftcast device init` first"
     )]
     NoFloor { dir: PathBuf },
+    #[error(
+        "this device has activated a bundle of {class} that is staged for part of the fleet, and every copy would run \
+         it; nothing was changed. Import a parcel from after that rollout, or build the image anew without that bundle"
+    )]
+    StagedInImage { class: ClassName },
     #[error("cannot {action} {path}: {cause}")]
     Io { action: &'static str, path: PathBuf, cause: io::Error },
 }

@@ -6,7 +6,7 @@ use std::io;
 
 use driftcast_format::statement::{Release, ReleaseBody, Statement, Trust};
 use driftcast_format::storage::Floor;
-use driftcast_format::{ClassName, Version};
+use driftcast_format::{ClassName, Timestamp, Version};
 use serde::{Deserialize, Serialize};
 
 /// What each copy holds.
@@ -19,6 +19,9 @@ pub(crate) struct FloorRecord {
     /// For classes with no mark: [`Floor::minimums`]. They follow the rest, and format 1 has none.
     #[serde(skip)]
     minimums: BTreeMap<ClassName, Mark>,
+    /// [`Floor::complete_since`]. It ends the file, where earlier releases read past it.
+    #[serde(skip)]
+    pub complete_since: Option<Timestamp>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -39,13 +42,13 @@ impl Mark {
     }
 
     /// A statement with a rollout describes two releases, and the version says which of them was active.
-    fn release(&self, trust: &Trust) -> Option<Release> {
+    pub fn release(&self, trust: &Trust) -> Option<Release> {
         trust.verify_release(&self.statement).ok()?.at(self.version)
     }
 
     /// Whether activating `release` would go back on nothing.
-    pub fn admits(&self, release: &ReleaseBody) -> bool {
-        self.body().map_or(release.version > self.version, |body| release.may_follow(&body))
+    pub fn admits(&self, release: &Release) -> bool {
+        self.body().map_or(release.version > self.version, |body| release.follows(&body))
     }
 
     /// The decision that it stands for, which is older than its version if it only repeats one.
@@ -59,6 +62,10 @@ impl Mark {
 
     pub fn retires(&self) -> bool {
         self.body().is_some_and(|body| body.retires)
+    }
+
+    pub fn is_none_yet(&self) -> bool {
+        self.body().is_some_and(|body| body.lineage.is_none_yet)
     }
 }
 
@@ -84,6 +91,7 @@ impl FloorRecord {
     /// The higher of a floor's two copies in every respect.
     pub fn merge(mut self, other: Self) -> Self {
         self.enrolled &= other.enrolled;
+        self.complete_since = self.complete_since.filter(|_| self.complete_since == other.complete_since);
         if other.roots.len() > self.roots.len() {
             self.roots = other.roots;
         }
@@ -116,7 +124,7 @@ impl FloorRecord {
 
     /// Treats the floor as lost: the device has had these versions, and may have had later ones.
     pub fn distrust(&mut self) {
-        self.enrolled = false;
+        (self.enrolled, self.complete_since) = (false, None);
         self.minimums.append(&mut self.marks);
     }
 
@@ -175,7 +183,12 @@ impl FloorRecord {
     pub fn to_floor(&self, trust: &Trust) -> Floor {
         let versions = self.marks.iter().map(|(class, mark)| (class.clone(), mark.version));
         let minimums = self.minimums.values().filter_map(|mark| mark.release(trust));
-        Floor { enrolled: self.enrolled, versions: versions.collect(), minimums: minimums.collect() }
+        Floor {
+            enrolled: self.enrolled,
+            complete_since: self.complete_since,
+            versions: versions.collect(),
+            minimums: minimums.collect(),
+        }
     }
 
     /// Whether the two admit the same releases, whatever roots they have.

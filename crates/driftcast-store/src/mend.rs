@@ -1,9 +1,8 @@
 //! What a running store does about files that something else has removed, damaged or replaced.
 
 use std::io;
-use std::sync::atomic::Ordering;
 
-use crate::copies::{Found, Making};
+use crate::copies::{FloorTrouble, Found, Making};
 use crate::disk::{Access, Disk, if_present, temp_path};
 use crate::error::StoreError;
 use crate::floor::FloorRecord;
@@ -21,7 +20,8 @@ impl Store {
         self.drop_lost_locks(&mut locked(&self.state))?;
         // Under the lock, since files that appear could otherwise be another process's.
         let has_drawn = self.notice_changes(&mut *self.begin_removal()?)?;
-        let mut state = self.begin()?;
+        // If the floor's directory cannot be made again, a read shows that the floor has gone with it.
+        let mut state = self.begin().inspect_err(|_| drop(self.read_floor(&mut locked(&self.state))))?;
         let found = self.read_floor(&mut state)?;
         self.disk.sync_dir_if_changed(&self.paths.active_dir())?;
         self.resolve_doubt(&mut state)?;
@@ -65,11 +65,14 @@ impl Store {
         let found = match Found::read(&self.disk, &self.paths) {
             // The copies that cannot be read now are taken for those that were.
             Err(StoreError::Io { .. }) if state.floor.enrolled => Found::default(),
-            found => found?,
+            found => found.inspect(|found| {
+                *locked(&self.floor_trouble) = match found.making {
+                    Some(making) => found.disbelief.map(FloorTrouble::Disbelieved).or(FloorTrouble::after(making)),
+                    None if state.floor.has_bounds() => Some(FloorTrouble::Lost),
+                    None => FloorTrouble::after(Making::first(&self.disk, &self.paths)).filter(|_| !state.was_vacant),
+                };
+            })?,
         };
-        if let Some(making) = found.making {
-            self.is_makeshift.store(making == Making::Makeshift, Ordering::Relaxed);
-        }
         for copy in found.copies.iter().flatten() {
             if state.seen_floors.contains(copy) {
                 continue;
@@ -104,23 +107,33 @@ impl Store {
             state.seen_floors.push(floor.clone());
         }
         // The floor's storage may have been unmounted since it was last read, and have failed the last write by that.
+        state.was_vacant = state.was_vacant && crate::vacancy::has_storage(&self.disk, &self.paths);
         state.making = if state.was_vacant { Making::Bound } else { state.making.next(&self.disk, &self.paths) };
         match save(state.making) {
             Ok(()) => {
-                state.was_vacant = false;
-                self.is_makeshift.store(state.making == Making::Makeshift, Ordering::Relaxed);
+                (state.was_vacant, state.floor_refusals) = (false, 0);
+                *locked(&self.floor_trouble) = FloorTrouble::after(state.making);
                 state.seen_floors.retain(|seen| seen == floor);
                 Ok(())
             }
-            Err(error) if is_out_of_room(&error) && self.data_has_room() => {
+            Err(error) if is_out_of_room(&error) && self.data_has_room(state) => {
                 Err(io::Error::other(format!("there is no room for the floor in {}", self.paths.floor.display())))
             }
             Err(error) => Err(error),
         }
     }
 
+    /// A floor's disk may stay full for months, so a probe is repeated ever more rarely while the data's reports room.
+    fn data_has_room(&self, state: &mut State) -> bool {
+        let reports_room = self.disk.free_bytes(&self.paths.data).is_some_and(|free| free >= PROBE_BYTES as u64);
+        let is_due = (state.floor_refusals + 1).is_power_of_two();
+        let has_room = (reports_room && !is_due) || self.probe_data();
+        state.floor_refusals = if has_room { state.floor_refusals + 1 } else { 0 };
+        has_room
+    }
+
     /// Two directories can share their room without sharing a device number, so this asks by writing.
-    fn data_has_room(&self) -> bool {
+    fn probe_data(&self) -> bool {
         let probe = temp_path(&self.paths.staged_dir().join("@probe"));
         let mut noise = Vec::with_capacity(PROBE_BYTES);
         while noise.len() < PROBE_BYTES {

@@ -311,6 +311,18 @@ impl Disk for Meter {
         self.disk.reverts_at_boot(dir)
     }
 
+    fn is_top_of_file_system(&self, dir: &Path) -> bool {
+        self.disk.is_top_of_file_system(dir)
+    }
+
+    fn now(&self) -> Option<driftcast_format::Timestamp> {
+        self.disk.now()
+    }
+
+    fn top_above(&self, dir: &Path) -> Option<PathBuf> {
+        self.disk.top_above(dir)
+    }
+
     fn free_bytes(&self, dir: &Path) -> Option<u64> {
         self.disk.free_bytes(dir)
     }

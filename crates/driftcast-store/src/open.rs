@@ -5,10 +5,10 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use driftcast_format::statement::{Statement, Trust, TrustFile};
-use driftcast_format::storage::Recovered;
+use driftcast_format::statement::{Release, Statement, Trust, TrustFile};
+use driftcast_format::storage::{Key, Recovered};
 
-use crate::copies::{Disbelief, Found, Making, is_vacant};
+use crate::copies::{Disbelief, FloorTrouble, Found, Making};
 use crate::disk::{Access, Disk, Entry, Lock, Wait, if_present};
 use crate::error::{StoreError, cannot};
 use crate::floor::FloorRecord;
@@ -17,7 +17,8 @@ use crate::paths::Paths;
 use crate::patience::Patience;
 use crate::sealed::{self, Sealed};
 use crate::store::{State, Store, is_out_of_room};
-use crate::upgrades;
+use crate::vacancy::{is_vacant, note_storage};
+use crate::{none_yet, upgrades};
 
 /// What [`Store::enrol`] found.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,11 +49,12 @@ impl Store {
         Self::enrol_from(disk, paths, &trust.clone().into())
     }
 
-    /// As [`Self::enrol`], and the device never activates anything older than the releases in `file`.
+    /// As [`Self::enrol`], and the device never starts a class with anything older than the releases in `file`. In a
+    /// class that it has had, it knows of them as if it had heard them.
     pub fn enrol_from(disk: &dyn Disk, paths: &Paths, file: &TrustFile) -> Result<Enrolment, StoreError> {
         let trust = &file.trust;
         let mut custody = Custody::take(disk, paths, trust)?;
-        custody.require(file);
+        let news = custody.require(file);
         let [data_lock, _floor_lock] = custody.locks;
         let _data_lock = data_lock?;
         let entries = disk.list(&paths.data).map_err(cannot("list", &paths.data))?;
@@ -69,9 +71,12 @@ impl Store {
         floor.enrolled |= enrolment == Enrolment::Fresh;
         // The floor goes first: data without a floor would look like a floor that was lost.
         disk.create_dir_all(&paths.floor, Access::Public)
+            .and_then(|()| if has_run { Ok(()) } else { none_yet::note_enrolment(disk, paths) })
             .and_then(|()| floor.save(disk, paths, Making::Bound))
             .map_err(cannot("write the floor in", &paths.floor))?;
         lay_out(disk, paths, &trust.roots()[0]).map_err(cannot("set up", &paths.data))?;
+        note_storage(disk, paths);
+        cache_releases(disk, paths, &news).map_err(cannot("write the trust file's releases in", &paths.data))?;
         Ok(enrolment)
     }
 
@@ -83,10 +88,17 @@ impl Store {
             floor.ok_or_else(|| StoreError::NoFloor { dir: paths.floor.clone() })
         };
         let _claim = Custody::take(disk, paths, &read()?.0)?;
-        let (_, mut floor) = read()?;
+        let (trust, mut floor) = read()?;
         floor.enrolled = true;
         let making = if adoption == Adoption::Image { Making::Image } else { Making::Bound };
         if adoption == Adoption::Image {
+            // A version never goes back, so a copy outside the stage could not leave it.
+            let is_for_some = |release: &Release| {
+                release.is_staged() && release.rollout_terms().is_some_and(|terms| !terms.audience.is_everyone())
+            };
+            if let Some(staged) = floor.releases(&trust).chain(floor.to_floor(&trust).minimums).find(is_for_some) {
+                return Err(StoreError::StagedInImage { class: staged.class.clone() });
+            }
             crate::draw::forget(disk, paths).map_err(cannot("remove the draw of", &paths.data))?;
         }
         let saved = floor.save(disk, paths, making).and_then(|()| upgrades::unshare(disk, paths));
@@ -94,7 +106,8 @@ impl Store {
     }
 
     /// Locks and recovers a store, making it if there is none. When this returns, `active/` holds
-    /// only the bundles in [`Recovered::active`] and [`Recovered::unread`]. It needs no free space.
+    /// only the bundles in [`Recovered::active`] and [`Recovered::unread`], and on a read-only disk damaged ones. It needs
+    /// no free space.
     pub fn open(
         disk: Arc<dyn Disk>,
         paths: &Paths,
@@ -105,6 +118,7 @@ impl Store {
     }
 
     /// As [`Self::open`], and a device without its floor never activates anything older than the releases in `file`.
+    /// A copy of an image takes the first that it is given as [`Self::enrol_from`] does.
     pub fn open_from(
         disk: Arc<dyn Disk>,
         paths: &Paths,
@@ -113,8 +127,23 @@ impl Store {
     ) -> Result<(Self, Recovered), StoreError> {
         let trust = &file.trust;
         let mut custody = Custody::take(&*disk, paths, trust)?;
-        if !custody.floor.enrolled {
+        // Opening ends an image, and an import may do that with no trust file.
+        let reminder = paths.floor.join("awaits-trust");
+        let is_new_copy = custody.found.is_image || disk.read(&reminder).is_ok();
+        if custody.found.is_image && file.newest.is_empty() {
+            let _ = disk.replace(&reminder, Bytes::new(), Access::Public);
+        }
+        if custody.found.is_image {
+            let _ = none_yet::note_enrolment(&*disk, paths);
+        }
+        if is_new_copy {
+            // A start needs no free space.
+            let _ = cache_releases(&*disk, paths, &custody.require(file));
+        } else if !custody.floor.enrolled {
             custody.require(file);
+        } else if custody.trust.continues(trust) {
+            let had = |release: &Release| Some(custody.floor.mark(&release.class)?.version);
+            let _ = cache_releases(&*disk, paths, &file.renewals(had).collect::<Vec<_>>());
         }
         let [data_lock, floor_lock] = custody.locks.map(Result::ok);
         if let [Some(floor), Some(twin)] = &custody.found.copies
@@ -122,12 +151,15 @@ impl Store {
         {
             floor.mark_older(&*disk, paths);
         }
+        if custody.found.making == Some(Making::Bound) && custody.marker_intact {
+            note_storage(&*disk, paths);
+        }
         let mut files = all_files(&*disk, paths)?;
         // Whatever has appeared in a directory that could not be made is another process's.
         files.retain(|(path, _)| data_lock.is_some() || !path.starts_with(&paths.data));
         let has_dir = |dir: &PathBuf| files.iter().any(|(path, entry)| path == dir && entry.is_dir);
         let laid_out = custody.marker_intact && floor_lock.is_some() && paths.subdirs().iter().all(has_dir);
-        let making = custody.found.making.unwrap_or(Making::Makeshift);
+        let making = custody.found.making.unwrap_or_else(|| Making::first(&*disk, paths));
         let mut store = Self {
             disk: Meter::new(disk.clone(), cap_bytes, &files),
             first_root: trust.roots()[0].clone(),
@@ -141,15 +173,19 @@ impl Store {
                 has_risen: false,
                 making,
                 was_vacant: custody.was_vacant,
+                floor_refusals: 0,
                 has_owned: data_lock.is_some(),
                 data_lock,
                 floor_lock,
             }),
             repairs: Vec::new(),
-            is_makeshift: (!custody.was_vacant && making == Making::Makeshift).into(),
+            floor_trouble: FloorTrouble::after(making).filter(|_| !custody.was_vacant).into(),
             check: Default::default(),
         };
         let recovered = store.recover(custody.trust, &custody.found, &files, &Patience::with(disk))?;
+        if is_new_copy && !file.newest.is_empty() {
+            let _ = store.disk.remove(&reminder);
+        }
         // An earlier release's floor on a bare mount point may be believed at this start, but is not at the next.
         let is_makeshift = custody.found.making == Some(Making::Makeshift);
         let disbelief = custody.found.disbelief.or(is_makeshift.then_some(Disbelief::Makeshift));
@@ -208,9 +244,12 @@ impl Custody {
         Ok(Self { locks, marker_intact, found, floor, trust, unmarked_boot, was_vacant })
     }
 
-    fn require(&mut self, file: &TrustFile) {
+    /// Makes the file's releases minimums. A class that has a mark takes none, so those above a mark are returned.
+    fn require<'a>(&mut self, file: &'a TrustFile) -> Vec<&'a Release> {
         let is_in_chain = file.trust.continues(&self.trust) || self.trust.continues(&file.trust);
-        file.newest.iter().filter(|_| is_in_chain).for_each(|release| self.floor.require(release));
+        let listed = file.newest.iter().filter(|_| is_in_chain);
+        listed.clone().for_each(|release| self.floor.require(release));
+        listed.filter(|it| self.floor.mark(&it.class).is_some_and(|mark| mark.version < it.version)).collect()
     }
 
     fn read(disk: &dyn Disk, paths: &Paths, given: &Trust) -> Result<(bool, Found), StoreError> {
@@ -231,6 +270,13 @@ impl Custody {
         unfamiliar.filter_map(FloorRecord::trust).try_for_each(|saved| check_fleet(&paths.floor, saved))?;
         Ok((marker_intact, found))
     }
+}
+
+/// Puts `releases` where the next start finds those that the device has heard.
+fn cache_releases(disk: &dyn Disk, paths: &Paths, releases: &[&Release]) -> io::Result<()> {
+    releases.iter().try_for_each(|release| {
+        disk.replace(&paths.cached(&Key::of_release(release)), release.statement().to_bytes().into(), Access::Public)
+    })
 }
 
 /// Makes the directories, then the marker, whose sync covers their names too.

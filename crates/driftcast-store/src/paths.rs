@@ -190,6 +190,7 @@ fn file_name(key: &Key) -> String {
         Key::MerkleCap(id) => format!("{id}.crown"),
         Key::Journal(id) => format!("{id}.journal"),
         Key::Fountain => "node.fountain".to_owned(),
+        Key::Heard => "node.heard".to_owned(),
         Key::Notes => "node.notes".to_owned(),
     }
 }
@@ -211,6 +212,7 @@ pub(crate) fn key_of(name: &str) -> Option<Key> {
         "crown" => Key::MerkleCap(stem.parse().ok()?),
         "journal" => Key::Journal(stem.parse().ok()?),
         "fountain" => Key::Fountain,
+        "heard" => Key::Heard,
         _ => Key::Notes,
     };
     (file_name(&key) == name).then_some(key)

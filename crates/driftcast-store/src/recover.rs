@@ -15,6 +15,7 @@ use crate::disk::{Disk, Entry, if_present, if_syncable, parent, temp_path};
 use crate::error::{StoreError, cannot};
 use crate::floor::{FloorRecord, Mark};
 use crate::open::copy_roots;
+use crate::paths::key_of;
 use crate::patience::Patience;
 use crate::sealed::patiently;
 use crate::store::{SPARE_CLOCK, Store, is_out_of_room};
@@ -49,6 +50,9 @@ impl Store {
         }
 
         let releases: Vec<Release> = floor.releases(&recovered.trust).collect();
+        // Data that lacks the floor's release is older than the floor, so its bundle may be old rather than damaged.
+        let reached = releases.iter().filter(|it| recovered.releases.contains(&it.general()));
+        let reached: Vec<_> = reached.map(|release| release.class.clone()).collect();
         for release in releases {
             let (class, version) = (release.class.clone(), release.version);
             match self.recover_class(&release, files)? {
@@ -72,7 +76,7 @@ impl Store {
             }
             add_release(&mut recovered, release);
         }
-        self.withdraw_others(files, &recovered)?;
+        self.withdraw_others(files, &recovered, &reached)?;
         Ok(recovered)
     }
 
@@ -82,15 +86,21 @@ impl Store {
         releases.extend(recovered.releases.iter().filter_map(Release::staged).cloned());
         releases.sort_by_key(|release| release.version);
         let found = floor.clone();
+        let cache_dir = self.paths.cache_dir();
+        let cached = files.iter().filter(|(path, _)| parent(path) == cache_dir).filter_map(|(_, it)| key_of(&it.name));
+        let unread: Vec<_> = cached.filter(|key| releases.iter().all(|read| Key::of_release(read) != *key)).collect();
         for release in &releases {
             let (class, path) = (&release.class, self.paths.active(&release.class));
             // The same bytes may have had two versions. The later was active, or is about to be if the root upholds it.
             // If not, it was active only if the floor's is gone, since the cache always has the active one's release.
-            // Nor is a staged release about to be active, since only the node knows whether the device may have it.
-            let is_cached = |bound: &Mark| releases.iter().any(|it| it.class == *class && it.version == bound.version);
+            let is_cached = |bound: &Mark| {
+                releases.iter().any(|it| it.class == *class && it.version == bound.version)
+                    || bound.release(&recovered.trust).is_some_and(|it| unread.contains(&Key::of_release(&it)))
+            };
             let follows = |bound: &Mark| {
                 // A bound that only these bytes gave is no evidence against their later versions.
                 let is_guess = found.bound(class) != Some(bound);
+                // Only the node knows whether the device may have a staged release, so none is about to be active.
                 let is_next = recovered.trust.upholds(release) && !release.is_staged();
                 let is_later = bound.version < release.version && (is_guess || is_next);
                 bound.admits(release) && (bound.sha256 != release.sha256 || is_later || !is_cached(bound))
@@ -104,6 +114,10 @@ impl Store {
             let is_not_the_floors = || floor.bound(class).is_none_or(|bound| bound.len_bytes() != Some(release.len));
             let has_its_bytes = || examine(&self.disk, &path, release).unwrap_or_else(|_| is_not_the_floors());
             if release.retires || !is_ahead || !has_its_length() || !has_its_bytes() {
+                continue;
+            }
+            let bound = found.bound(class).and_then(|bound| bound.release(&recovered.trust));
+            if release.is_staged() && !is_proven_by_its_bytes(release, bound.as_ref(), &releases, &unread) {
                 continue;
             }
             if floor.enrolled || floor.mark(class).is_some() {
@@ -198,15 +212,34 @@ impl Store {
         }
     }
 
+    /// Whether the floor calls for a bundle of `class`, and its file holds that of no known release.
+    fn is_damaged(&self, class: &ClassName, recovered: &Recovered) -> bool {
+        let statements = recovered.releases.iter().filter(|release| release.class == *class);
+        let mut known = statements.flat_map(|it| it.staged().into_iter().chain([it])).filter(|it| !it.retires);
+        known.clone().any(|release| recovered.floor.versions.get(class) == Some(&release.version))
+            && !known.any(|release| holds(&self.disk, &self.paths.active(class), release))
+    }
+
     /// Removes every other bundle, durably, and then whatever is still staged.
-    fn withdraw_others(&self, files: &[(PathBuf, Entry)], recovered: &Recovered) -> Result<(), StoreError> {
+    fn withdraw_others(
+        &self,
+        files: &[(PathBuf, Entry)],
+        recovered: &Recovered,
+        reached: &[ClassName],
+    ) -> Result<(), StoreError> {
         let active = recovered.active.iter().filter(|release| !release.retires).map(|release| &release.class);
         let shown: Vec<_> = active.chain(&recovered.unread).collect();
         let (active_dir, staged_dir) = (self.paths.active_dir(), self.paths.staged_dir());
         for (path, entry) in files.iter().filter(|(path, _)| parent(path) == active_dir) {
-            let class = entry.name.parse::<ClassName>();
-            if !entry.is_dir && class.is_ok_and(|class| !shown.contains(&&class)) {
-                if_present(self.disk.remove(path)).map_err(cannot("withdraw", path))?;
+            let class = entry.name.parse::<ClassName>().ok();
+            let Some(class) = class.filter(|class| !entry.is_dir && !shown.contains(&class)) else { continue };
+            // Damage must not cost the device its sound bundles. But programs would take an old bundle for a sound one.
+            if let Err(error) = if_present(self.disk.remove(path))
+                && !(error.kind() == io::ErrorKind::ReadOnlyFilesystem
+                    && reached.contains(&class)
+                    && self.is_damaged(&class, recovered))
+            {
+                return Err(cannot("withdraw", path)(error));
             }
         }
         if_present(if_syncable(self.disk.sync_dir(&active_dir))).map_err(cannot("sync", &active_dir))?;
@@ -215,6 +248,21 @@ impl Store {
         }
         Ok(())
     }
+}
+
+/// Whether a device that has the bundle of `staged` must have met its terms. It need not have, if an earlier release gave
+/// it the same bytes on other terms: the floor's `bound`, one that is `cached`, or one whose file is `unread`.
+fn is_proven_by_its_bytes(staged: &Release, bound: Option<&Release>, cached: &[Release], unread: &[Key]) -> bool {
+    let explains = |other: &Release| {
+        (&other.class, other.sha256, other.retires) == (&staged.class, staged.sha256, false)
+            && other.version < staged.version
+            && !(other.is_staged() && other.rollout_terms() == staged.rollout_terms())
+    };
+    let is_unknown = |key: &Key| {
+        matches!(key, Key::Release(class, version) if *class == staged.class && *version < staged.version)
+            && bound.is_none_or(|bound| Key::of_release(bound) != *key)
+    };
+    !cached.iter().chain(bound).any(explains) && !unread.iter().any(is_unknown)
 }
 
 /// Whether the file holds exactly the bundle of `release`, unless it cannot be read. A retirement needs no file.

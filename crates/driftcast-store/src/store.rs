@@ -3,16 +3,16 @@
 use std::io::{self, ErrorKind, Read};
 use std::ops::Range;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use bytes::Bytes;
 use driftcast_format::payload::PayloadId;
 use driftcast_format::statement::{Draw, Release, Statement, Trust};
 use driftcast_format::storage::{Cached, Draft, Key, RisenFloor, Storage, StorageError, VerifiedBundle};
-use driftcast_format::{Blob, ClassName};
+use driftcast_format::{Blob, ClassName, Timestamp};
 
-use crate::copies::{Disbelief, Making, is_vacant};
+use crate::cache::NOTES;
+use crate::copies::{FloorTrouble, Making};
 use crate::disk::{Access, Disk, Lock, Unsynced, if_present, parent, temp_path};
 use crate::floor::{FloorRecord, Mark};
 use crate::locked;
@@ -20,6 +20,7 @@ use crate::meter::{Meter, Usage};
 use crate::open::{copy_roots, lay_out, lock_late};
 use crate::paths::Paths;
 use crate::recover::{examine, holds};
+use crate::vacancy::is_vacant;
 
 /// A Merkle cap this small is built again in less time than slow flash takes for a sync.
 const CHEAP_MERKLE_CAP_BYTES: usize = 128;
@@ -36,9 +37,8 @@ pub struct Store {
     pub(crate) first_root: Statement,
     pub(crate) state: Mutex<State>,
     pub(crate) repairs: Vec<String>,
-    /// Whether a daemon began the floor on what may be a bare mount point. This is outside the state, so that a report
-    /// never waits for the disk.
-    pub(crate) is_makeshift: AtomicBool,
+    /// As of the last read or write of the floor. This is outside the state, so that a report never waits for the disk.
+    pub(crate) floor_trouble: Mutex<Option<FloorTrouble>>,
     pub(crate) check: OnceLock<Arc<dyn BundleCheck>>,
 }
 
@@ -70,6 +70,8 @@ pub(crate) struct State {
     pub making: Making,
     /// Whether the floor's place was [vacant](is_vacant), and no floor has been written since.
     pub was_vacant: bool,
+    /// How many writes of the floor in a row have found no room, while the data had some.
+    pub floor_refusals: u64,
     /// Whether this process has ever held the data's lock.
     pub has_owned: bool,
     /// Each is `None` while its directory is missing, or a full disk has no room for it.
@@ -90,7 +92,7 @@ impl Store {
 
     /// Why the next start will withdraw every bundle, if it will, and what prevents that.
     pub fn floor_trouble(&self) -> Option<String> {
-        self.is_makeshift.load(Ordering::Relaxed).then(|| Disbelief::Makeshift.explain(&self.paths))
+        locked(&self.floor_trouble).map(|trouble| trouble.explain(&self.paths))
     }
 
     /// What opening found wrong and did about it, one sentence each, for the log.
@@ -190,6 +192,7 @@ impl Store {
         // An earlier bundle must be durably in `active` before `staged` is synced without it.
         disk.sync_dir_if_changed(&paths.active_dir())?;
         self.resolve_doubt(state)?;
+        crate::none_yet::note(disk, paths, &state.floor, release)?;
 
         let mut raised = state.floor.clone();
         raised.raise(release);
@@ -237,11 +240,12 @@ impl Storage for Store {
     fn write(&self, key: &Key, bytes: Bytes) -> Result<(), StorageError> {
         let path = self.paths.cached(key);
         let _state = self.begin().map_err(changing(&path))?;
-        if *key == Key::Notes {
-            self.spare_unread_notes().map_err(changing(&path))?;
+        let is_notes = NOTES.contains(key);
+        if is_notes {
+            self.spare_unread_notes(&path).map_err(changing(&path))?;
         }
         let is_cheap = matches!(key, Key::MerkleCap(_)) && bytes.len() <= CHEAP_MERKLE_CAP_BYTES;
-        self.write_cached(&path, bytes, *key == Key::Notes).map_err(changing(&path))?;
+        self.write_cached(&path, bytes, is_notes).map_err(changing(&path))?;
         if is_cheap {
             self.disk.skip_sync(&path);
         }
@@ -332,6 +336,11 @@ impl Storage for Store {
         }
     }
 
+    fn is_none_yet(&self, release: &Release) -> bool {
+        release.retires
+            && crate::saved_none_yet(&self.disk, &self.paths).contains(&(release.class.clone(), release.version))
+    }
+
     fn has_check(&self, class: &ClassName) -> bool {
         self.check.get().is_some_and(|check| check.covers(class))
     }
@@ -408,6 +417,13 @@ impl Storage for Store {
     fn keep_draw(&self, fresh: Draw) -> Result<Draw, StorageError> {
         let kept = self.begin().and_then(|_state| crate::draw::keep(&self.disk, &self.paths, fresh));
         kept.map_err(changing(&self.paths.draw_copies()[0]))
+    }
+
+    fn save_complete_since(&self, date: Option<Timestamp>) -> Result<(), StorageError> {
+        // If the write fails, mending or the next activation makes it.
+        locked(&self.state).floor.complete_since = date;
+        let mut state = self.begin().map_err(changing(&self.paths.floor))?;
+        self.read_floor(&mut state).and_then(|_| self.save_floor(&mut state)).map_err(changing(&self.paths.floor))
     }
 
     fn save_trust(&self, trust: &Trust) -> Result<(), StorageError> {

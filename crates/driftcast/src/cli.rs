@@ -12,6 +12,7 @@ use tracing_subscriber::prelude::*;
 
 use crate::config::Rereader;
 pub use crate::secrets::without_secrets;
+pub use crate::terminal::printable;
 use crate::{config, device, fleet, issuer, manual, process};
 
 /// Delivers signed policy bundles to rarely connected devices over any link.
@@ -65,7 +66,7 @@ pub fn main() -> anyhow::Result<ExitCode> {
     LazyLock::force(&process::BEGAN);
     let args: Vec<_> = std::env::args_os().collect();
     let matches = config::apply(Cli::command(), &args)?.try_get_matches_from(args).unwrap_or_else(|error| {
-        let shown = without_secrets(&error.to_string());
+        let shown = printable(&without_secrets(&error.to_string()));
         if shown == error.to_string() {
             error.exit()
         }

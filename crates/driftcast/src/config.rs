@@ -7,7 +7,7 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::builder::ValueParser;
 use clap::parser::ValueSource;
-use clap::{Arg, ArgAction, ArgMatches, Command, FromArgMatches, ValueHint};
+use clap::{Arg, ArgAction, ArgMatches, Args, Command, FromArgMatches, ValueHint};
 use toml::Spanned;
 use toml::de::{DeTable, DeValue};
 
@@ -37,6 +37,14 @@ impl Rereader {
         };
         parse().map_err(|error| anyhow!(without_secrets(&format!("{error:#}"))))
     }
+
+    /// What the file at `path` gives these flags of another command in `group`, with their defaults for the rest.
+    pub fn read_others<T: Args + FromArgMatches>(self, group: &str, path: &Path) -> Result<T> {
+        let (all, own) = (self.0(), T::augment_args(Command::new("")));
+        let settings = read_for(path, &all, all.find_subcommand(group))?;
+        let typed = lenient(own.clone()).try_get_matches_from([""])?;
+        Ok(T::from_arg_matches(&with_defaults(own, &typed, &settings).try_get_matches_from([""])?)?)
+    }
 }
 
 /// Returns `command` with the defaults that the `--config` file in `args`, if any, gives it.
@@ -54,12 +62,21 @@ pub fn apply(command: Command, args: &[OsString]) -> Result<Command> {
     ) else {
         return Ok(command);
     };
-    let mut known: Vec<&Arg> = command.get_arguments().filter(|arg| name(arg) != "config").collect();
     // Two commands may use one name differently, and the one that was typed decides.
     let verb = typed.subcommand().and_then(|(_, typed)| group.find_subcommand(typed.subcommand_name()?));
-    verb.into_iter().chain([group]).for_each(|command| collect_args(command, &mut known));
-    let settings = read(path, &known).with_context(|| format!("config {}", path.display()))?;
+    let settings = read_for(path, &command, verb.into_iter().chain([group]))?;
     Ok(with_defaults(command, &typed, &settings))
+}
+
+/// Reads a file whose keys are the flags of `all` itself, and those of `commands` and their subcommands.
+fn read_for<'a>(
+    path: &Path,
+    all: &'a Command,
+    commands: impl IntoIterator<Item = &'a Command>,
+) -> Result<Vec<Setting>> {
+    let mut known: Vec<&Arg> = all.get_arguments().filter(|arg| name(arg) != "config").collect();
+    commands.into_iter().for_each(|command| collect_args(command, &mut known));
+    read(path, &known).with_context(|| format!("config {}", path.display()))
 }
 
 /// The same grammar, with nothing required and no value checked.
@@ -137,13 +154,7 @@ fn scalar(arg: &Arg, value: &DeValue, folder: &Path) -> Result<OsString> {
         other => bail!("must be a string or a number, not a {}", other.type_str()),
     };
     if arg.get_action().takes_values() {
-        let alone = Arg::new(name(arg)).value_parser(arg.get_value_parser().clone());
-        if let Err(error) = Command::new("").arg(alone).try_get_matches_from(["", "--", &text]) {
-            match std::error::Error::source(&error) {
-                Some(cause) => bail!("invalid value {text:?}: {cause}"),
-                None => bail!("invalid value {text:?}: {}", error.kind()),
-            }
-        }
+        check(arg, &text)?;
     }
     // A service's working directory is arbitrary, so a relative path starts at the file's folder.
     let whole = || Ok::<_, anyhow::Error>(std::path::absolute(folder.join("."))?.display().to_string());
@@ -164,9 +175,29 @@ fn scalar(arg: &Arg, value: &DeValue, folder: &Path) -> Result<OsString> {
     })
 }
 
+/// Fails unless `arg` can have the value `text`.
+fn check(arg: &Arg, text: &str) -> Result<()> {
+    let alone = Arg::new(name(arg)).value_parser(arg.get_value_parser().clone());
+    let Err(error) = Command::new("").arg(alone).try_get_matches_from(["", "--", text]) else { return Ok(()) };
+    match std::error::Error::source(&error) {
+        Some(cause) => bail!("invalid value {text:?}: {cause}"),
+        None => bail!("invalid value {text:?}: {}", error.kind()),
+    }
+}
+
+/// How many arguments the file may put before those that were `typed`. It puts none if those are all that is required,
+/// and the last of them could not be an optional one: `rollback ISSUER CLASS` is not `rollback CLASS VERSION`.
+fn missing_positionals(command: &Command, typed: &ArgMatches) -> usize {
+    let value = |arg: &Arg| typed.get_raw(arg.get_id().as_str())?.next_back();
+    let last = command.get_positionals().filter_map(value).last();
+    let missing = Vec::from_iter(command.get_positionals().filter(|arg| value(arg).is_none()));
+    let can_be_filled =
+        |arg: &&Arg| arg.is_required_set() || last.is_none_or(|it| check(arg, &it.to_string_lossy()).is_ok());
+    if missing.iter().any(can_be_filled) { missing.len() } else { 0 }
+}
+
 fn with_defaults(command: Command, typed: &ArgMatches, settings: &[Setting]) -> Command {
-    let is_missing = |arg: &&Arg| !typed.contains_id(arg.get_id().as_str());
-    let mut missing_positionals = command.get_positionals().filter(is_missing).count();
+    let mut missing_positionals = missing_positionals(&command, typed);
     let is_typed = |arg: &&Arg| typed.value_source(arg.get_id().as_str()) == Some(ValueSource::CommandLine);
     let is_overruled = |arg: &&Arg| command.get_arg_conflicts_with(arg).iter().any(is_typed);
     let overruled: Vec<_> = command.get_arguments().filter(is_overruled).map(name).collect();

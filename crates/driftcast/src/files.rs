@@ -59,12 +59,12 @@ pub(crate) fn read_large_text(path: &Path, max_bytes: u64) -> Result<String> {
     text
 }
 
-/// Reads and verifies a fleet's `trust.json`.
+/// Reads and verifies a fleet's `trust.json`. A device that is enrolled with the result takes nothing older than the file lists.
 pub fn read_trust(path: &Path) -> Result<Trust> {
-    Ok(read_trust_file(path)?.trust)
+    read_trust_file(path).map(TrustFile::into_trust)
 }
 
-/// As [`read_trust`], with the versions that the file lists.
+/// As [`read_trust`], with the parts of the file apart.
 pub fn read_trust_file(path: &Path) -> Result<TrustFile> {
     let parse = |text: String| TrustFile::from_json(&text).map_err(|error| anyhow!("{error}"));
     read_text(path, MAX_TRUST_BYTES).and_then(parse).with_context(|| format!("trust file {}", path.display()))

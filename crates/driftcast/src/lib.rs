@@ -48,6 +48,9 @@
 
 #![deny(missing_docs)]
 
+#[macro_use]
+mod terminal;
+
 pub mod cli;
 mod config;
 pub mod daemon;

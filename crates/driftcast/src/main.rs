@@ -2,9 +2,11 @@
 
 use std::process::ExitCode;
 
+use driftcast::cli::{printable, without_secrets};
+
 fn main() -> ExitCode {
     driftcast::keep_if_asked().unwrap_or_else(driftcast::cli::main).unwrap_or_else(|error| {
-        eprintln!("error: {}", driftcast::cli::without_secrets(&format!("{error:#}")));
+        eprintln!("error: {}", printable(&without_secrets(&format!("{error:#}"))));
         ExitCode::FAILURE
     })
 }

@@ -1,13 +1,19 @@
 //! A link's daily budget: token buckets that share one refill, with a reserve that only verified urgent data can use.
 //!
 //! The buckets' depths and a day's refill add up to the budget, so no 24 hours carry more. Each kind of traffic has a
-//! bucket of its own to fall back on, so no amount of one kind can stop another.
+//! bucket of its own to fall back on, so no amount of one kind can stop another. Small changes of the device's own
+//! classes also have advances on the refill.
 
+mod advances;
+mod history;
 mod known;
 mod saved;
 #[cfg(test)]
 mod tests;
 
+use self::advances::Advances;
+use self::history::History;
+pub use self::history::Hours;
 use self::known::Known;
 pub use self::saved::Saved;
 use crate::node::{Allowance, Node, Share, Traffic};
@@ -41,6 +47,8 @@ const SHARING_US: u64 = DAY_US as u64;
 const DEPTHS: [f64; 4] = [0.15, 0.01, 0.07, 0.07];
 /// The part of the reserve's depth that is kept for payloads which it can finish. Larger ones still have its refill.
 const KEPT_SHARE: f64 = 0.75;
+/// A frame's size is known only once it is made, so each of three buckets can be overdrawn by one.
+const OVERDRAWN_FRAMES: f64 = 3.0;
 /// No limit on what a refill adds to each bucket.
 const ANY: [f64; 4] = [f64::INFINITY; 4];
 /// The most that the reserve and the sealed bucket each take of the refill, while the general bucket has room.
@@ -90,6 +98,8 @@ pub struct Meter {
     locked_bytes: Option<f64>,
     /// Whether it knows of a revocation, in a class that it takes, that is not active.
     lacks_own: bool,
+    /// See [`Saved::overrun_bytes`].
+    overrun_bytes: f64,
     /// What the general bucket held when saves began to fail.
     set_aside_bytes: Option<f64>,
     refilled_to: Uptime,
@@ -99,8 +109,13 @@ pub struct Meter {
     behind_ms: Option<i64>,
     /// How much of the time that the driver was stopped may still be credited, once the wall clock reveals it.
     stop_credit_ms: i64,
+    boot_id: Option<u64>,
+    /// Whether the wall clock ran all through the stop, so that its first reading told how long that was.
+    is_stop_timed: bool,
     /// The least room that each bucket has had since the start. The time before it could have refilled no more.
     stop_room_bytes: [f64; 4],
+    history: History,
+    advances: Advances,
     known: Known,
     /// The part of the sealed bucket that is open, and when its lowest version was heard.
     share: Share,
@@ -113,6 +128,13 @@ pub struct Meter {
 }
 
 impl Saved {
+    /// The state to assume when the real one cannot be read: all is spent, but for a handshake and a small revocation.
+    pub fn unknown(bytes_per_day: u64) -> Self {
+        let left = [0.0, 0.5, OWN_SHARE, 0.0];
+        let deficit = |bucket: usize| ((1.0 - left[bucket]) * DEPTHS[bucket] * bytes_per_day as f64) as i64;
+        Self { deficits: std::array::from_fn(deficit), ..Self::default() }
+    }
+
     /// The state after ordinary spending of so many bytes, so many milliseconds before `wall_ms`, oldest first.
     pub fn after_spending(bytes_per_day: u64, wall_ms: i64, spending: impl IntoIterator<Item = (u64, u64)>) -> Self {
         let mut meter = Meter::new(bytes_per_day, 0, Self::default(), Now::default());
@@ -122,7 +144,15 @@ impl Saved {
             meter.take(GENERAL, bytes as f64);
             last_age_ms = age_ms;
         }
-        Self { wall_ms: (wall_ms >= EARLIEST_WALL_MS).then_some(wall_ms), ..meter.save() }
+        Self { wall_ms: (wall_ms >= EARLIEST_WALL_MS).then_some(wall_ms), hours: None, ..meter.save() }
+    }
+
+    /// A state that lists no hours may have spent all that it could, unless the link has never been used.
+    fn hours_or_worst(&self, bytes_per_day: f64) -> Hours {
+        let refill_bytes = bytes_per_day * (1.0 - DEPTHS.iter().sum::<f64>());
+        let lacking_bytes = self.deficits.iter().map(|bytes| *bytes as f64).sum::<f64>();
+        let worst = || (*self != Self::default()).then(|| Hours::at_worst(refill_bytes as u64, lacking_bytes as u64));
+        self.hours.clone().or_else(worst).unwrap_or_default()
     }
 }
 
@@ -131,6 +161,7 @@ impl Meter {
     /// `Saved::default()`.
     pub fn new(bytes_per_day: u64, frame_bytes: usize, saved: Saved, now: Now) -> Self {
         let day = bytes_per_day as f64;
+        let hours = saved.hours_or_worst(day);
         let mut meter = Self {
             bytes_per_day: day,
             refill_bytes_per_day: 0.0,
@@ -145,12 +176,17 @@ impl Meter {
             trickle_bytes: 0.0,
             locked_bytes: None,
             lacks_own: false,
+            overrun_bytes: (saved.overrun_bytes as f64).min(day),
             set_aside_bytes: None,
             refilled_to: now.uptime,
             wall_ms: saved.wall_ms,
             behind_ms: saved.behind_ms,
             stop_credit_ms: MOST_STOPPED_MS,
+            boot_id: saved.boot_id,
+            is_stop_timed: false,
             stop_room_bytes: saved.deficits.map(|deficit| deficit as f64),
+            history: History::new(hours),
+            advances: Advances::default(),
             known: Known::new(saved.urgent_versions, saved.highest),
             share: saved.shares[1],
             shared_since: now.uptime,
@@ -158,9 +194,9 @@ impl Meter {
             paid_bytes: [0.0; 4],
             saved_to_bytes: [0.0; 4],
         };
-        // The budget may have been lowered.
-        meter.share.bytes = meter.share.bytes.min(meter.levels[SEALED] as u64);
+        meter.advances.owed_bytes = (saved.owed_bytes as f64).min(day);
         meter.fit(frame_bytes);
+        meter.move_debts();
         meter.advance(now);
         meter
     }
@@ -177,12 +213,32 @@ impl Meter {
         meter
     }
 
+    /// A budget that has been lowered may have spent more of a small bucket than that now holds. The general bucket takes
+    /// the debt over, so that revocations do not wait for it. What any link can overdraw stays, or each restart would
+    /// allow as much again.
+    fn move_debts(&mut self) {
+        self.share.bytes = self.share.bytes.min(self.levels[SEALED] as u64);
+        let lead_bytes = (self.share.bytes as f64).min(SMALL_SAVED_AHEAD * self.depth(RESERVE));
+        for (bucket, overdraft) in [(UPKEEP, self.frame_bytes), (RESERVE, self.frame_bytes + lead_bytes), (SEALED, 0.0)]
+        {
+            let debt = (-overdraft - self.levels[bucket]).max(0.0);
+            self.levels[bucket] += debt;
+            self.levels[GENERAL] = (self.levels[GENERAL] - debt).max(-self.bytes_per_day);
+            self.stop_room_bytes[GENERAL] += debt;
+        }
+    }
+
     /// Allows for frames that cost this much, if they are larger than the meter knew of.
     pub fn fit(&mut self, frame_bytes: usize) {
         self.frame_bytes = self.frame_bytes.max(frame_bytes as f64);
-        // A frame's size is known only once it is made, so each of three buckets can be overdrawn by one.
-        let refill = self.bytes_per_day * (1.0 - DEPTHS.iter().sum::<f64>()) - 3.0 * self.frame_bytes;
+        let refill = self.bytes_per_day * (1.0 - DEPTHS.iter().sum::<f64>()) - OVERDRAWN_FRAMES * self.frame_bytes;
         self.refill_bytes_per_day = refill.max(self.bytes_per_day / 4.0);
+    }
+
+    /// Takes the machine's boot, at the start. Only a machine that was off can have a clock that missed the stop.
+    pub fn note_boot(&mut self, id: Option<u64>, now: Now) {
+        let is_same = std::mem::replace(&mut self.boot_id, id) == id && id.is_some();
+        self.is_stop_timed = is_same && now.wall_ms >= EARLIEST_WALL_MS;
     }
 
     /// Refills up to `now`. Call it before anything else, and every second or so while [`Self::is_holding_back`].
@@ -193,14 +249,17 @@ impl Meter {
     pub fn advance(&mut self, now: Now) {
         let elapsed_ms = now.uptime.since(self.refilled_to) / 1_000;
         self.refilled_to = self.refilled_to + elapsed_ms * 1_000;
+        self.history.pass(elapsed_ms);
         self.count_time(elapsed_ms as i64, ANY);
         if now.wall_ms < EARLIEST_WALL_MS {
             return;
         }
         let is_behind = self.wall_ms.is_some_and(|wall_ms| wall_ms.saturating_sub(now.wall_ms) > MOST_STOPPED_MS);
         let expected_ms = if is_behind { self.behind_ms } else { self.wall_ms };
-        let stopped_ms = now.wall_ms.saturating_sub(expected_ms.unwrap_or(now.wall_ms)).clamp(0, self.stop_credit_ms);
+        let most_ms = if self.is_stop_timed && !now.wall_trusted { 0 } else { self.stop_credit_ms };
+        let stopped_ms = now.wall_ms.saturating_sub(expected_ms.unwrap_or(now.wall_ms)).clamp(0, most_ms);
         self.stop_credit_ms -= stopped_ms;
+        self.history.pass_stopped(stopped_ms as u64);
         self.count_time(stopped_ms, self.stop_room_bytes);
         if now.wall_trusted {
             (self.wall_ms, self.behind_ms, self.stop_credit_ms) = (Some(now.wall_ms), None, 0);
@@ -216,12 +275,14 @@ impl Meter {
         self.refill(elapsed_ms as f64 * 1e3, most_bytes);
     }
 
-    /// Opens a share of the sealed bucket if the node has verified a new root or urgent version.
+    /// Opens a share of the sealed bucket if the node has verified a new root or urgent version, and makes any advance
+    /// that is due.
     pub fn follow(&mut self, node: &Node) {
         self.locked_bytes.take_if(|_| node.is_issuers());
         self.lacks_own = self.locked_bytes.is_some() && node.lacks_own_revocation();
         let root = Some(node.trust().epoch()).filter(|epoch| *epoch > 1).map(|epoch| (None, Version::new(epoch, 0)));
         self.note_urgent(|| node.newest_releases().map(|release| (Some(&release.class), release.urgent)).chain(root));
+        self.follow_changes(node);
     }
 
     fn note_urgent<'a, I: Iterator<Item = (Option<&'a ClassName>, Version)>>(&mut self, all: impl Fn() -> I) {
@@ -297,11 +358,13 @@ impl Meter {
             0.0
         };
         self.take(RESERVE, reserved);
+        let unpaid_bytes = (bytes as f64 - reserved - self.levels[GENERAL].max(0.0)).max(0.0);
+        self.overrun_bytes = (self.overrun_bytes + unpaid_bytes).min(self.refill_bytes_per_day);
         self.take(GENERAL, bytes as f64 - reserved);
     }
 
     /// Takes whether saves succeed. While they do not, each restart would find the same level again, so ordinary data
-    /// has only what has come in since.
+    /// has only what has come in since. So has a revocation that the reserve cannot finish.
     pub fn note_saving(&mut self, succeeds: bool) {
         if !succeeds && self.set_aside_bytes.is_none() {
             self.set_aside_bytes = Some(self.levels[GENERAL].max(0.0));
@@ -344,6 +407,7 @@ impl Meter {
             urgent_bytes,
             upkeep_bytes,
             is_upkeep_scarce: self.is_upkeep_scarce(),
+            is_unsaved: self.set_aside_bytes.is_some(),
             share: self.share,
             kept_bytes,
             long_bytes,
@@ -354,7 +418,8 @@ impl Meter {
 
     /// What the reserve holds beyond what is kept for payloads which it can finish.
     fn unkept_bytes(&self) -> f64 {
-        self.levels[RESERVE] - KEPT_SHARE * self.depth(RESERVE)
+        let kept_share = if self.set_aside_bytes.is_some() { 1.0 } else { KEPT_SHARE };
+        self.levels[RESERVE] - kept_share * self.depth(RESERVE)
     }
 
     /// What probes may take at once. They leave the last of the upkeep to handshakes, and the reserve what it keeps.
@@ -376,9 +441,25 @@ impl Meter {
         self.is_holding_back && 3.0 * self.levels[UPKEEP] < self.room(UPKEEP)
     }
 
-    /// The most that the next 24 hours could carry.
+    /// The budget, less the spending that the refill has yet to make up for.
     pub fn left_bytes(&self) -> u64 {
-        (self.bytes_per_day - (0..DEPTHS.len()).map(|bucket| self.room(bucket)).sum::<f64>()).round() as u64
+        (self.bytes_per_day - self.advances.owed_bytes - (0..DEPTHS.len()).map(|bucket| self.room(bucket)).sum::<f64>())
+            .round() as u64
+    }
+
+    /// How much may be read of an answer whose length the server chooses. It may run up a debt while the last 24 hours
+    /// have room beside the reserves, and a small debt in any case.
+    ///
+    /// The debts of crashes and of a lowered budget do not count, or no poll could find a revocation.
+    pub fn longest_answer_bytes(&self) -> u64 {
+        let room_bytes =
+            self.bytes_per_day - self.history.fullest_day_bytes(0.0) - self.depth(RESERVE) - self.depth(SEALED);
+        room_bytes.max(self.levels[GENERAL].max(-self.overrun_bytes) + self.depth(RESERVE)) as u64
+    }
+
+    /// Whether the last 24 hours have carried less than half of the budget.
+    pub fn is_mostly_unspent(&self) -> bool {
+        self.history.fullest_day_bytes(0.0) < self.bytes_per_day / 2.0
     }
 
     /// The shortest time between messages of `bytes` each that the upkeep bucket could pay for without end.
@@ -395,7 +476,7 @@ impl Meter {
             return None;
         }
         self.unsaved_bytes = 0.0;
-        let mut saved = self.save();
+        let mut saved = Saved { hours: Some(self.history.to_save(ahead as u64)), ..self.save() };
         saved.deficits[GENERAL] += ahead as i64;
         // A debt in the general bucket stops neither of these.
         for (bucket, opened_bytes) in [(UPKEEP, 0.0), (RESERVE, self.share.bytes as f64 - self.withheld_bytes())] {
@@ -422,6 +503,10 @@ impl Meter {
             highest: self.known.to_save(),
             probed_bytes: self.probed_bytes as u64,
             locked_deficit: self.locked_bytes.map_or(0, |bytes| (self.locked_depth() - bytes).ceil() as u64),
+            hours: Some(self.history.to_save(0)),
+            boot_id: self.boot_id,
+            overrun_bytes: self.overrun_bytes.ceil() as u64,
+            owed_bytes: self.advances.owed_bytes.ceil() as u64,
         }
     }
 
@@ -440,6 +525,7 @@ impl Meter {
         if let Some(locked_bytes) = self.locked_bytes.as_mut().filter(|_| self.lacks_own) {
             *locked_bytes = locked_bytes.min(self.levels[RESERVE].max(0.0));
         }
+        self.history.spend(bytes.round() as u64);
         self.unsaved_bytes += taken;
         self.paid_bytes[bucket] += taken;
         self.is_holding_back |= self.levels[GENERAL] <= 0.0;
@@ -449,21 +535,28 @@ impl Meter {
     }
 
     fn refill(&mut self, elapsed_us: f64, mut most_bytes: [f64; 4]) {
-        let income = self.refill_bytes_per_day * elapsed_us / DAY_US;
-        let mut left = income;
+        let whole_income = self.refill_bytes_per_day * elapsed_us / DAY_US;
+        let mut left = self.affordable_bytes(whole_income);
+        let cut_bytes = whole_income - left;
+        // The general bucket's part of the refill is the first to be cut.
+        let income = whole_income.min(left / (2.0 * REFILL_SHARE + UPKEEP_REFILL_SHARE));
         let (reserved_bytes, locked_depth) = (self.levels[RESERVE].max(0.0), self.locked_depth());
         let reserves = if self.lacks_own && reserved_bytes < locked_depth { NEEDY_REFILL_SHARE } else { REFILL_SHARE };
-        let shares = [(SEALED, REFILL_SHARE), (RESERVE, reserves), (UPKEEP, UPKEEP_REFILL_SHARE)];
+        let shares = [(RESERVE, reserves), (UPKEEP, UPKEEP_REFILL_SHARE), (SEALED, REFILL_SHARE)];
         let shares = shares.map(|(bucket, share)| (bucket, income * share));
         let overflow = [GENERAL, SEALED, RESERVE, UPKEEP].map(|bucket| (bucket, income));
         for (bucket, most) in shares.into_iter().chain(overflow) {
             let added = self.room(bucket).min(most).min(most_bytes[bucket]).min(left).max(0.0);
             self.levels[bucket] += added;
+            if bucket == GENERAL {
+                self.overrun_bytes = (self.overrun_bytes - added).max(0.0);
+            }
             most_bytes[bucket] -= added;
             self.stop_room_bytes[bucket] = self.stop_room_bytes[bucket].min(most_bytes[bucket]).min(self.room(bucket));
             left -= added;
             self.unsaved_bytes += added;
         }
+        self.advances.owed_bytes = (self.advances.owed_bytes - cut_bytes - left).max(0.0);
         // The other half of the reserve's refill pays for the reports that find the next revocation.
         let added_bytes = (self.levels[RESERVE] - reserved_bytes).max(0.0) / 2.0;
         self.locked_bytes = self.locked_bytes.map(|bytes| (bytes + added_bytes).min(locked_depth));
@@ -473,7 +566,8 @@ impl Meter {
         self.is_holding_back &= self.levels[GENERAL] < resume_bytes;
         // Long payloads are also sure of a part of the refill, or short messages could starve them.
         let sure_bytes = (self.long_bytes + income * LONG_REFILL_SHARE).min(resume_bytes);
-        self.long_bytes = sure_bytes.max(self.levels[GENERAL] - SHORT_SHARE * self.depth(GENERAL)).max(0.0);
+        let short_bytes = SHORT_SHARE * self.depth(GENERAL) + self.advances.lacked_bytes;
+        self.long_bytes = sure_bytes.max(self.levels[GENERAL] - short_bytes).max(0.0);
         self.is_holding_long &= self.long_bytes < resume_bytes;
     }
 }

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::Hours;
 use crate::node::Share;
 use crate::{ClassId, Version};
 
@@ -30,6 +31,18 @@ pub struct Saved {
     /// How far the locked part of an uplink's reserve is below its depth.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub locked_deficit: u64,
+    /// What each of the last 24 hours has carried. Earlier releases did not keep it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hours: Option<Hours>,
+    /// The advances that unused refill has yet to make up for.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub owed_bytes: u64,
+    /// The part of the general bucket's debt that came from receiving more than it held. The refill pays this first.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub overrun_bytes: u64,
+    /// The boot of the machine in which it was saved.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub boot_id: Option<u64>,
 }
 
 /// A file's checksum covers the state as it is written again, so a field that it lacks must stay out.

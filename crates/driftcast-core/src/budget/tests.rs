@@ -85,6 +85,19 @@ fn a_state_with_two_shares_keeps_its_bytes() {
     assert_eq!(Meter::new(BUDGET, FRAME, saved, after(0)).allowance().urgent_bytes, 30_000);
 }
 
+#[test]
+fn a_lowered_budget_owes_only_in_its_general_bucket() {
+    let mut large = Meter::new(20 * BUDGET, FRAME, Saved::default(), after(0));
+    revoke(&mut large, 1);
+    drain(&mut large, Traffic::Ordinary);
+    drain(&mut large, Traffic::Urgent);
+    let mut meter = Meter::new(BUDGET, FRAME, large.save(), after(0));
+    assert_eq!((meter.allowance().urgent_bytes, meter.left_bytes()), (0, 0));
+    meter.advance(after(7_200));
+    let left = meter.allowance();
+    assert!(left.urgent_bytes > 5_000 && left.upkeep_bytes > Some(5_000) && left.ordinary_bytes == 0, "{left:?}");
+}
+
 /// Sends for as long as the meter allows, and returns the bytes.
 fn drain(meter: &mut Meter, traffic: Traffic) -> u64 {
     std::iter::repeat_n(FRAME as u64, 1_000_000).take_while(|_| meter.send(FRAME, traffic)).sum()
@@ -315,6 +328,120 @@ fn only_its_own_revocation_can_spend_the_last_of_an_uplinks_reserve_whatever_cra
     assert!(meter.allowance().urgent_bytes > meter.allowance().ordinary_bytes, "the search for the next is paid for");
 }
 
+/// Fetches changes of 10 kB for as long as the meter pays at once, and returns the bytes.
+fn fetch_small_changes(meter: &mut Meter) -> u64 {
+    let fetch = |_: &u64| {
+        meter.advance_to_changes(10_000.0);
+        meter.allowance().ordinary_bytes >= 10_000 && meter.send(10_000, Traffic::Ordinary)
+    };
+    std::iter::repeat_n(10_000, 1_000).take_while(fetch).sum()
+}
+
+#[test]
+fn small_changes_have_most_of_the_budget_at_once_and_only_a_day_gives_it_back() {
+    let mut meter = fresh();
+    assert_eq!(fetch_small_changes(&mut meter), 630_000);
+    assert!(meter.allowance().urgent_bytes >= 70_000);
+    assert!((369_998..=370_000).contains(&Meter::new(BUDGET, FRAME, meter.save(), after(0)).left_bytes()));
+    for (stopped_s, bytes) in [(0, 0), (DAY_S + 3_600, 630_000)] {
+        assert_eq!(fetch_small_changes(&mut Meter::new(BUDGET, FRAME, meter.save(), after(stopped_s))), bytes);
+    }
+    meter.advance(at(0, after(2 * DAY_S).wall_ms));
+    assert_eq!(fetch_small_changes(&mut meter), 0, "a step of the clock");
+    assert_eq!(fetch_small_changes(&mut Meter::new(BUDGET, FRAME, meter.save(), after(2 * DAY_S))), 0);
+}
+
+#[test]
+fn no_advance_is_made_where_spending_is_unknown_or_cannot_be_saved() {
+    let mut unsaved = fresh();
+    unsaved.note_saving(false);
+    let earlier = Saved { deficits: [150_000, 0, 0, 0], ..Saved::default() };
+    let [unknown, earlier] = [Saved::unknown(BUDGET), earlier].map(|saved| Meter::new(BUDGET, FRAME, saved, after(0)));
+    assert_eq!([unsaved, unknown, earlier].map(|mut meter| fetch_small_changes(&mut meter)), [0; 3]);
+}
+
+#[test]
+fn advances_give_long_payloads_nothing_and_leave_the_small_buckets_most_of_their_refill() {
+    let mut meter = fresh();
+    drain(&mut meter, Traffic::Ordinary);
+    meter.advance_to_changes(40_000.0);
+    assert_eq!((meter.allowance().ordinary_bytes, meter.allowance().long_bytes), (90_000, 0));
+    fetch_small_changes(&mut meter);
+    let levels = [meter, fresh()].map(|mut meter| {
+        drain(&mut meter, Traffic::Ordinary);
+        drain(&mut meter, Traffic::Urgent);
+        meter.advance(after(3_600));
+        (meter.levels[UPKEEP] as u64, meter.levels[RESERVE] as u64)
+    });
+    assert!(levels[0].0 > levels[1].0 / 2 && levels[0].1 > levels[1].1 / 2, "{levels:?}");
+}
+
+#[test]
+fn a_revocation_has_advances_only_if_they_can_finish_it() {
+    for (len, carried_bytes) in [(630_000, 630_000), (900_000, 220_000)] {
+        let mut meter = fresh();
+        let mut lacked_bytes = len;
+        while lacked_bytes > 0 && meter.send(FRAME, Traffic::Urgent) {
+            lacked_bytes -= FRAME;
+            meter.advance_to_revocation(lacked_bytes as f64);
+        }
+        assert_eq!(len - lacked_bytes, carried_bytes);
+    }
+}
+
+#[test]
+fn after_a_restart_in_the_same_boot_only_a_time_service_can_reveal_a_longer_stop() {
+    let mut meter = fresh();
+    meter.note_boot(Some(1), after(0));
+    drain(&mut meter, Traffic::Ordinary);
+    for (boot, first, wall_trusted, left_bytes) in [
+        (1, after(0), false, 840_000),
+        (1, after(0), true, BUDGET),
+        (1, at(0, 0), false, BUDGET),
+        (2, after(0), false, BUDGET),
+    ] {
+        let mut meter = Meter::new(BUDGET, FRAME, meter.save(), first);
+        meter.note_boot(Some(boot), first);
+        meter.advance(Now { wall_trusted, ..at(0, after(2 * DAY_S).wall_ms) });
+        assert_eq!(meter.left_bytes(), left_bytes);
+    }
+}
+
+#[test]
+fn a_reserve_that_cannot_be_saved_is_all_kept_for_what_it_can_finish() {
+    let mut meter = fresh();
+    meter.note_saving(false);
+    assert_eq!((meter.allowance().urgent_bytes, meter.allowance().kept_bytes), (70_000, 70_000));
+}
+
+#[test]
+fn only_a_debt_from_answers_bars_the_next_and_no_restart_forgives_it() {
+    let mut larger = Meter::new(20 * BUDGET, FRAME, Saved::default(), after(0));
+    larger.receive(1_500_000, Traffic::Ordinary);
+    let crash = |saved, _| Meter::new(BUDGET, FRAME, saved, after(0)).take_save().unwrap();
+    for saved in [larger.save(), (0..100).fold(Saved::default(), crash)] {
+        let mut meter = Meter::new(BUDGET, FRAME, saved, after(0));
+        assert_eq!(meter.longest_answer_bytes(), 70_000);
+        meter.receive(70_000, Traffic::Ordinary);
+        let mut meter = Meter::new(BUDGET, FRAME, meter.save(), after(0));
+        assert_eq!(meter.longest_answer_bytes(), 0);
+        meter.advance(after(600));
+        assert!((4_000..5_000).contains(&meter.longest_answer_bytes()));
+    }
+}
+
+#[test]
+fn answers_that_are_as_long_as_they_may_be_keep_to_the_budget() {
+    let (mut meter, mut carried_bytes) = (fresh(), 0);
+    for minute in 0..1_440 {
+        meter.advance(after(minute * 60));
+        let bytes = meter.longest_answer_bytes().min(64_000);
+        meter.receive(bytes as usize, Traffic::Ordinary);
+        carried_bytes += bytes;
+    }
+    assert!((BUDGET * 8 / 10..BUDGET).contains(&carried_bytes), "{carried_bytes}");
+}
+
 proptest! {
     #[test]
     fn no_24_hours_carry_more_than_the_budget_whatever_crashes(
@@ -331,7 +458,11 @@ proptest! {
                 _ => {}
             }
             meter.advance(after(clock_s));
-            while meter.send(FRAME, traffic) {
+            let send = |meter: &mut Meter| {
+                (event > 5).then(|| meter.advance_to_changes(10_000.0));
+                meter.send(FRAME, traffic)
+            };
+            while send(&mut meter) {
                 on_disk = meter.take_save().unwrap_or(on_disk);
                 sent.push((clock_s, FRAME as u64));
             }

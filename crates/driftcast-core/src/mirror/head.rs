@@ -97,6 +97,13 @@ impl Head {
         }
     }
 
+    /// Gives a class the entries that it has in `old`.
+    pub fn keep_class(&mut self, class: ClassId, old: &Self) {
+        self.releases.retain(|entry| entry.class != class);
+        self.releases.extend(old.releases.iter().filter(|entry| entry.class == class));
+        self.releases.sort_by_key(|entry| entry.class);
+    }
+
     /// Reads a head's file.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, FormatError> {
         read(HEAD_MAGIC, bytes)

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 pub use self::block::{BlockFile, BlockReader, RESTART_RECORDS};
 pub use self::head::{Entry, FormatError, Head, Heartbeats, MAGIC_START, MAX_FILE_BYTES, StatementFile};
-pub use self::merge::{merge_heartbeats, merge_releases};
+pub use self::merge::{left_out, merge_heartbeats, merge_releases};
 use crate::payload::{MerkleCap, PayloadId};
 use crate::statement::{Release, Statement, Trust};
 

@@ -12,6 +12,7 @@ pub const BRIEF_BYTES: u64 = 32_000;
 #[derive(Clone, Copy, Default)]
 pub struct Carried {
     pub decision: Version,
+    pub urgent: Version,
     tip: Option<u64>,
 }
 
@@ -40,7 +41,7 @@ impl Carried {
         later.sort_by_key(|release| release.version);
         for release in later {
             if release.decision() > self.decision && self.ways(release).iter().any(|way| way.iter().all(is_whole)) {
-                self = Self { decision: release.decision(), tip: Some(release.tip()) };
+                self = Self { decision: release.decision(), urgent: release.urgent, tip: Some(release.tip()) };
             }
         }
         self

@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::catalog::{Catalog, Class};
+use super::Node;
+use super::catalog::Catalog;
 use super::holding::Holding;
-use crate::Blob;
-use crate::parcel::{Candidate, OpenParcel, is_worth_carrying};
+use crate::parcel::{Candidate, OpenParcel};
 use crate::payload::{PayloadId, PayloadSpec};
-use crate::statement::{Release, Statement};
+use crate::statement::Statement;
 use crate::storage::{Key, Storage};
+use crate::{Blob, ClassName, Version};
 
 /// A list of the statements and whole payloads that a node has. Making it reads nothing, so the node never waits.
 pub struct Export {
@@ -19,23 +20,30 @@ pub struct Export {
 impl Export {
     pub(super) fn of(catalog: &Catalog, holdings: &BTreeMap<PayloadId, Holding>) -> Self {
         let mut statements = catalog.trust.roots()[1..].to_vec();
+        let (trust, mut named) = (&catalog.trust, BTreeSet::new());
         for class in catalog.classes.values() {
-            let older = class.active.iter().filter(|active| active.version < class.newest_version());
-            let mut releases =
-                Vec::from_iter(older.chain(class.stand_in(&catalog.trust, holdings)).chain(&class.newest));
-            releases.extend(carried_shortcut(catalog, class).filter(|shortcut| !releases.contains(shortcut)));
+            // After new keys, a class may have no newest release. An audit still needs the active one.
+            let older =
+                class.active.iter().filter(|it| class.newest.as_ref().is_none_or(|new| it.version < new.version));
+            let mut releases = Vec::from_iter(older.chain(class.stand_in(trust, holdings)).chain(&class.newest));
+            let original = class.original(trust, holdings);
+            for former in class.shortcut().into_iter().chain(original) {
+                releases.extend((!releases.contains(&former)).then_some(former));
+            }
             statements.extend(releases.into_iter().map(|release| release.statement().clone()));
+            let offered = class.offered(trust, holdings).chain(original);
+            named.extend(offered.flat_map(|release| release.general_body().all_payloads()).map(|spec| spec.id));
         }
         let kept = catalog.kept().chain(catalog.displaced()).map(|kept| kept.statement().clone());
         statements.extend(kept.filter(|kept| !statements.contains(kept)).collect::<Vec<_>>());
         statements.extend(catalog.heartbeat.iter().map(|heartbeat| heartbeat.statement().clone()));
-        let classes = catalog.classes.values();
-        let releases = classes.flat_map(|class| class.releases().chain(class.stand_in(&catalog.trust, holdings)));
-        let releases = releases.chain(catalog.classes.values().filter_map(|class| carried_shortcut(catalog, class)));
-        let named: BTreeSet<_> =
-            releases.flat_map(|release| release.general_body().all_payloads()).map(|spec| spec.id).collect();
         let whole = holdings.values().filter(|holding| holding.partial().is_none() && named.contains(&holding.spec.id));
         Self { statements, payloads: whole.map(|holding| holding.spec).collect() }
+    }
+
+    /// The payloads that the node takes to be whole.
+    pub fn payloads(&self) -> &[PayloadSpec] {
+        &self.payloads
     }
 
     /// Opens and hashes the payloads, on any thread. One that is damaged, or has been evicted since, is left out.
@@ -56,7 +64,26 @@ impl Export {
     }
 }
 
-fn carried_shortcut<'a>(catalog: &Catalog, class: &'a Class) -> Option<&'a Release> {
-    let newest = class.newest.as_ref()?;
-    class.shortcut().filter(|shortcut| catalog.trust.upholds(shortcut) && is_worth_carrying(shortcut, newest))
+/// How a node stands towards an urgent version of a class that it only relays.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Carriage {
+    /// It can bring a neighbour there.
+    Held,
+    /// It cannot yet.
+    Lacked,
+    /// Its storage cap leaves no room for the payloads.
+    Roomless,
+}
+
+impl Node {
+    /// Whether the node can pass on the `urgent` version of a class that it only relays.
+    pub fn carriage(&self, class: &ClassName, urgent: Version) -> Carriage {
+        let Some(class) = self.state.catalog.classes.get(&class.id()) else { return Carriage::Lacked };
+        let has_room = |way: &Vec<&PayloadSpec>| way.iter().all(|it| self.state.payloads.holdings.contains_key(&it.id));
+        match class.carried.zip(class.newest.as_ref()) {
+            _ if !class.lacks_urgent(urgent) => Carriage::Held,
+            Some((carried, newest)) if !carried.ways(newest).iter().any(has_room) => Carriage::Roomless,
+            _ => Carriage::Lacked,
+        }
+    }
 }

@@ -40,6 +40,10 @@ pub struct Catalog {
     pub classes: BTreeMap<ClassId, Class>,
     /// False if the floor was lost.
     pub enrolled: bool,
+    /// [`Floor::complete_since`], as an earlier run left it.
+    recovered_at: Option<Timestamp>,
+    /// The date of this run's first fresh statement.
+    first_fresh: Option<Timestamp>,
     /// Why a statement that the fleet's keys signed could not be read.
     pub unreadable: Option<StatementError>,
     /// The hash of the [inventory](Self::inventory) that adverts carry.
@@ -71,6 +75,8 @@ impl Catalog {
             awaited: None,
             classes: BTreeMap::new(),
             enrolled: floor.enrolled,
+            recovered_at: floor.complete_since,
+            first_fresh: None,
             unreadable: None,
             digest: [0; 4],
             twin_root: None,
@@ -105,19 +111,16 @@ impl Catalog {
         releases.sort_by_key(|release| (release.version, release.class.clone()));
         releases.dedup();
         for release in releases {
-            let is_upheld = self.trust.upholds(&release);
-            let class = self.entry(&release.class, config);
+            let class = class_in(&mut self.classes, &release.class, config);
             let lost = class.floor.filter(|_| class.active.is_none()).and_then(|floor| release.at(floor));
             if let Some(lost) = lost.filter(|lost| !class.bounds.contains(lost)) {
                 class.bounds.push(lost);
                 class.dates.hear(release.issued, now);
             }
-            if is_upheld && class.would_take(release.version, release.urgent, || false) {
-                class.take(release.clone(), now);
-            } else if !is_upheld && release.version > class.newest_version() {
-                class.rumoured = Some(release.version);
+            match self.trust.upholds(&release) && class.would_take(release.version, release.urgent, || false) {
+                true => class.take(release.clone(), &self.trust, now),
+                false => class.hear_release(&release, &self.trust),
             }
-            class.note_revocation(&release);
             class.note_displaced(&release);
             release.staged().into_iter().for_each(|staged| class.history.remember(staged.clone()));
             class.history.remember(release);
@@ -126,7 +129,12 @@ impl Catalog {
     }
 
     pub fn entry(&mut self, name: &ClassName, config: &Config) -> &mut Class {
-        self.classes.entry(name.id()).or_insert_with(|| Class::new(name.clone(), config))
+        class_in(&mut self.classes, name, config)
+    }
+
+    /// Takes a release that [`Class::would_take`] allows.
+    pub fn take_release(&mut self, release: Release, config: &Config, now: Uptime) {
+        class_in(&mut self.classes, &release.class, config).take(release, &self.trust, now);
     }
 
     /// Whether one more class may be live.
@@ -142,14 +150,13 @@ impl Catalog {
     /// Gives up the heartbeat, and every release that the new root does not uphold and that is not active.
     pub fn rotated(&mut self) {
         (self.delegates, self.descriptions, self.awaited) = Default::default();
-        for (id, class) in &mut self.classes {
-            let listed = self.heartbeat.as_ref().and_then(|heartbeat| heartbeat.version_of(*id));
-            let dropped = class.newest.take_if(|newest| !self.trust.upholds(newest)).map(|newest| newest.version);
-            class.rumoured = class.rumoured.max(listed).max(dropped);
+        for class in self.classes.values_mut() {
+            class.newest.take_if(|newest| !self.trust.upholds(newest));
             class.in_between.extract(|release| !self.trust.upholds(release));
             if class.newest.is_none() {
                 let highest = class.in_between.releases().map(|release| release.version).max();
-                class.newest = class.in_between.extract(|release| Some(release.version) == highest).pop();
+                let active = class.active.as_ref().map(Release::general).filter(|active| self.trust.upholds(active));
+                class.newest = class.in_between.extract(|release| Some(release.version) == highest).pop().or(active);
             }
             (class.vouched, class.confirmed) = (None, None);
         }
@@ -161,14 +168,13 @@ impl Catalog {
     pub fn take_heartbeat(&mut self, heartbeat: Heartbeat) -> bool {
         let mut has_displaced = false;
         for (id, class) in &mut self.classes {
-            class.rumoured.take_if(|_| heartbeat.listing(*id).is_some());
             // The issuer has set its clock back, so that confirmation was dated in the future.
             class.confirmed.take_if(|(_, time)| *time > heartbeat.time);
             // Of two bundles with one version, a device that has activated neither takes the one that the issuer names.
             let is_disputed = |release: &Release| {
                 heartbeat.listing(*id).is_some_and(|listed| listed.disputes(release.general_body()))
             };
-            class.revocations.make_way(is_disputed);
+            class.heard.make_way(is_disputed);
             let was_active = |newest: &Release| class.floor.is_some_and(|floor| newest.at(floor).is_some());
             if class.newest.take_if(|newest| is_disputed(newest) && !was_active(newest)).is_some() {
                 class.newest = class.active.as_ref().map(Release::general).filter(|active| self.trust.upholds(active));
@@ -194,7 +200,9 @@ impl Catalog {
         Some(Release::open(&self.trust, statement).and_then(|release| {
             let is_contradicted = |newest: &Release| !newest.may_follow(&release) || newest.overlooks(&release);
             let contradicts = class.name == release.class && class.newest.iter().any(is_contradicted);
-            contradicts.then(|| class.rival.insert(release).clone()).ok_or(NO_RIVAL)
+            let rival = contradicts.then(|| class.rival.insert(release).clone()).ok_or(NO_RIVAL)?;
+            class.hear_release(&rival, &self.trust);
+            Ok(rival)
         }))
     }
 
@@ -206,10 +214,23 @@ impl Catalog {
         self.is_issuers && head.version > newest && !self.upholds(head, lead) && self.orphans.would_keep(head, lead)
     }
 
+    /// The [rivals](Class::rival) that the issuer must hear of.
+    pub fn disputed_rivals(&self) -> impl Iterator<Item = &Release> {
+        self.classes.values().filter_map(|class| {
+            let is_overlooked = |rival| class.newest.iter().any(|newest| newest.overlooks(rival));
+            class.rival.as_ref().filter(|rival| self.trust.upholds(rival) || is_overlooked(rival))
+        })
+    }
+
+    /// Whether the heartbeat leaves out a class, and the node has no release of it that the root upholds.
+    pub fn is_unmentioned(&self, id: ClassId) -> bool {
+        self.classes.get(&id).is_none_or(|class| class.newest.is_none())
+            && self.heartbeat.as_ref().is_some_and(|heartbeat| heartbeat.listing(id).is_none())
+    }
+
     /// The active releases that a root has left behind, in classes of which the issuer has said nothing since.
     pub fn left_behind(&self) -> impl Iterator<Item = &Release> {
-        let is_listed = |id| self.heartbeat.as_ref().is_none_or(|heartbeat| heartbeat.listing(id).is_some());
-        let silent = self.classes.iter().filter(move |(id, class)| class.newest.is_none() && !is_listed(**id));
+        let silent = self.classes.iter().filter(|(id, _)| self.is_unmentioned(**id));
         silent.filter_map(|(_, class)| class.active.as_ref()).filter(|active| !self.trust.upholds(active))
     }
 
@@ -231,22 +252,21 @@ impl Catalog {
         self.twin_root.iter().flat_map(|twin| [twin, &self.trust.roots()[twin.head().version.epoch() as usize - 1]])
     }
 
-    /// The versions above the active ones that only replaced keys have named.
-    pub fn rumours(&self) -> impl Iterator<Item = (ClassId, Version)> {
-        self.classes
-            .iter()
-            .filter_map(|(id, class)| Some((*id, class.rumoured.filter(|it| *it > class.active_version())?)))
-    }
-
     /// Notes that the driver has handed over this statement.
     pub fn note_imported(&mut self, statement: &Statement) {
         for class in self.classes.values_mut() {
-            let Some(newest) = class.newest.as_ref().filter(|newest| newest.statement() == statement) else { continue };
-            class.is_newest_imported = true;
-            if newest.decision() == newest.urgent {
-                class.imported_urgent = newest.version;
-            }
+            class.is_newest_imported |= class.newest.iter().any(|newest| newest.statement() == statement);
+            let urgent = class.known_releases().find(|it| it.statement() == statement && it.is_urgent_decision());
+            class.imported_urgent = urgent.map_or(Version::NONE, |it| it.version).max(class.imported_urgent);
         }
+    }
+
+    /// Whether a neighbour's release may be a shortcut that is sought. The issuer's node is handed its own.
+    pub fn may_be_shortcut(&self, class: &Class, head: &Head<'_>, lead: ReleaseLead<'_>) -> bool {
+        !self.is_issuers
+            && class.name.as_str() == lead.class
+            && class.may_take_shortcut(head.version, lead.urgent, &self.trust)
+            && self.upholds(head, lead)
     }
 
     /// Whether a class's newest release may go on a one-way link. A thief cannot reach the issuer's beam, so of what the
@@ -280,10 +300,13 @@ impl Catalog {
         })
     }
 
-    /// Works out the digest and the confirmations again. Call it after any change to the newest releases, the active
-    /// ones or the heartbeat.
+    /// Works out the digest again, and what the heartbeats say of each class. Call it after any change to the newest
+    /// releases, the active ones or the heartbeats.
     pub fn refresh(&mut self) {
         self.digest = hash::cut(&[&encoding::encode(&self.inventory().collect::<Vec<_>>())]);
+        for heartbeat in self.heartbeat.iter().chain(self.delegates.heartbeats()) {
+            self.classes.values_mut().for_each(|class| class.hear_heartbeat(heartbeat, &self.trust));
+        }
         let Some(heartbeat) = &self.heartbeat else { return };
         for (id, class) in &mut self.classes {
             match heartbeat.listing(*id) {
@@ -293,6 +316,11 @@ impl Catalog {
                 Some(_) => {}
                 // A thief may have made the class up or revived it, and then no release will ever come.
                 None => class.forget_if_unused(&self.trust),
+            }
+            // The issuer may publish a delegated class too, so its heartbeat must be as recent as the delegates'.
+            let newest = class.active.as_ref().filter(|active| active.version == class.announced());
+            if let Some(time) = newest.and_then(|active| self.delegates.confirmation(active, &self.trust)) {
+                class.confirmed = class.confirmed.max(Some((class.active_version(), time.min(heartbeat.time))));
             }
         }
     }
@@ -318,6 +346,7 @@ impl Catalog {
             });
             (is_superseded || !self.upholds(head, lead))
                 && !class.is_some_and(|class| class.may_be_rival(head, lead) || class.may_take_donor(head.version))
+                && !class.is_some_and(|class| self.may_be_shortcut(class, head, lead))
                 && !self.may_be_orphan(head, lead)
         };
         match head.kind {
@@ -334,8 +363,7 @@ impl Catalog {
 
     /// [`Trust::upholds`], for a release's head.
     pub fn upholds(&self, head: &Head<'_>, lead: ReleaseLead<'_>) -> bool {
-        let epoch = head.version.epoch();
-        epoch == self.trust.epoch() || self.trust.upholds_signer(epoch, head.signer, lead.class)
+        self.trust.upholds_signer(head.version.epoch(), head.signer, lead.class)
     }
 
     /// The issuer's heartbeat and those of the delegates, which travel with it.
@@ -391,20 +419,41 @@ impl Catalog {
     /// Works out what fresh statements vouch for. Call it after any change to them or to the clock.
     pub fn vouch(&mut self, clock: &Clock) {
         self.fresh_heartbeat.take_if(|heartbeat| !clock.is_after_start(heartbeat.time));
+        let still_fresh = self.first_fresh.filter(|date| clock.is_after_start(*date));
+        self.first_fresh = still_fresh.or(self.fresh_heartbeat.as_ref().map(|heartbeat| heartbeat.time));
         for (id, class) in &mut self.classes {
             let others = class.in_between.others().filter(|release| class.takes && class.is_eligible(release));
-            let fresh = class.targets().chain(others).filter(|release| class.dates.is_fresh(release.issued, clock));
+            let fresh: Vec<_> =
+                class.targets().chain(others).filter(|it| class.dates.is_fresh(it.issued, clock)).collect();
+            self.first_fresh = self.first_fresh.or(fresh.first().map(|release| release.issued));
+            // A release that is known to be superseded, or came before its date, may have a fast clock's date.
+            let since_recovery = class.newest.iter().filter(|release| {
+                self.recovered_at.is_some_and(|date| release.issued >= date)
+                    && release.version >= class.announced()
+                    && class.dates.issued_ms(release.issued, clock).is_some()
+            });
             // The issuer's heartbeat leaves out the classes that have ended, and all that a delegate publishes. A
             // delegate's heartbeat counts only beside a fresh one of the issuer's, since the issuer may have published
             // the class too.
             let retirement = class.targets().next().filter(|release| release.retires).map(|release| release.version);
-            let unlisted = self.delegates.version_of(&class.name, retirement, &self.trust, clock);
-            let listed = self.fresh_heartbeat.as_ref().and_then(|heartbeat| {
-                heartbeat.version_of(*id).or_else(|| Some(unlisted?.max(heartbeat.least_of(&class.name))))
-            });
-            class.vouched = fresh.map(|release| release.general_body().version).chain(listed).min();
+            let unlisted = |bound| self.delegates.version_of(&class.name, retirement, bound, &self.trust, clock);
+            let listed = self
+                .fresh_heartbeat
+                .as_ref()
+                .and_then(|heartbeat| heartbeat.version_of(*id).or_else(|| unlisted(heartbeat.least_of(&class.name))));
+            class.vouched = fresh
+                .into_iter()
+                .chain(since_recovery)
+                .map(|release| release.general_body().version)
+                .chain(listed)
+                .min();
         }
         self.note_awaited(clock);
+    }
+
+    /// What [`Floor::complete_since`] should be.
+    pub fn complete_since(&self) -> Option<Timestamp> {
+        self.recovered_at.or(self.first_fresh.filter(|_| !self.enrolled))
     }
 
     /// Works out which delegates' heartbeats the device must ask for, so that it can activate their classes without its
@@ -425,6 +474,10 @@ impl Catalog {
     pub fn vouches_for(&self, class: &Class, release: &Release) -> bool {
         self.enrolled || class.has_sure_floor() || class.vouched.is_some_and(|vouched| vouched <= release.version)
     }
+}
+
+fn class_in<'a>(classes: &'a mut BTreeMap<ClassId, Class>, name: &ClassName, config: &Config) -> &'a mut Class {
+    classes.entry(name.id()).or_insert_with(|| Class::new(name.clone(), config))
 }
 
 fn is_delegates(trust: &Trust, release: &Release) -> bool {

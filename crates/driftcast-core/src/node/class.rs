@@ -1,14 +1,16 @@
 //! One class as a node knows it, and the rules for which of its releases the node would take next.
 
+mod heard;
 mod in_between;
-mod revocations;
 mod rollout;
+mod shortcut;
 
 use std::collections::BTreeSet;
 
+use self::heard::Heard;
+pub use self::heard::{Doubt, Record as HeardRecord};
 use self::in_between::InBetween;
 pub use self::in_between::{Prospect, STUCK_US};
-use self::revocations::Revocations;
 pub use self::rollout::{Circumstances, Shortfall};
 use self::rollout::{Standing, Verdict};
 use super::Config;
@@ -16,14 +18,17 @@ use super::carried::Carried;
 use super::dates::Dates;
 use super::history::History;
 use super::holding::{Holdings, held_in};
+use super::partial::Stage;
 use super::waypoint::Waypoint;
 use crate::offers::{self, Reason};
 use crate::payload::{PayloadId, PayloadSpec};
 use crate::statement::{Head, Release, ReleaseLead, Trust};
-use crate::{ClassName, Timestamp, Uptime, Version};
+use crate::{ClassId, ClassName, Timestamp, Uptime, Version};
 
 pub struct Class {
     pub name: ClassName,
+    /// The name's id, which takes a hash to work out.
+    id: ClassId,
     /// Whether the device activates the class. If not, it only relays it.
     pub takes: bool,
     /// The highest version that was ever active.
@@ -33,17 +38,12 @@ pub struct Class {
     pub bounds: Vec<Release>,
     /// On a device without its floor: the lowest version that a fresh statement has shown to be the newest.
     pub vouched: Option<Version>,
-    /// The highest version that was known when a root ended its keys, until the new keys speak of the class. It is never
-    /// fetched, and shows only that the active version may not be the newest.
-    pub rumoured: Option<Version>,
-    pub revocations: Revocations,
+    pub heard: Heard,
     pub active: Option<Release>,
     /// The highest release that the newest root upholds. It is never a staged one, so the active one may be above it.
     pub newest: Option<Release>,
-    /// The highest version that has been the newest or rumoured. A new root must not bring back a rollout below it.
-    highest_heard: Version,
     verdict: Option<Verdict>,
-    /// On a device without its floor: the superseded general releases whose staged ones it may have had.
+    /// The superseded general releases whose staged bundles the device has had, or without its floor may have had.
     maybe_passed: Vec<Version>,
     /// The releases below the newest that bring an urgent version which the device lacks.
     pub in_between: InBetween,
@@ -103,15 +103,9 @@ pub struct Work {
     pub unmade: Vec<PayloadId>,
     /// Whether the chosen way to a release could start from a [donor](Class::donor) instead.
     pub could_use_donor: bool,
+    /// Whether only a [shortcut](Class::shortcut) that it does not know could bring the device its newest revocation.
+    pub needs_shortcut: bool,
     pub waypoint: Option<Waypoint>,
-}
-
-/// No later decision names a staged release, so whatever rules out its general release rules it out too.
-fn follows(release: &Release, bound: &Release) -> bool {
-    release.may_follow(bound)
-        && (!release.is_staged()
-            || release.general_body().may_follow(bound)
-            || bound.place().id() == release.place().id())
 }
 
 /// Whether nobody has a bundle of the class after `release`. A class's first rollout has a retirement as its general release.
@@ -125,15 +119,14 @@ impl Class {
         Self {
             takes,
             carried: (!takes).then(Carried::default),
+            id: name.id(),
             name,
             floor: None,
             bounds: Vec::new(),
             vouched: None,
-            rumoured: None,
-            revocations: Revocations::default(),
+            heard: Heard::default(),
             active: None,
             newest: None,
-            highest_heard: Version::NONE,
             verdict: None,
             maybe_passed: Vec::new(),
             in_between: InBetween::new(takes),
@@ -211,7 +204,7 @@ impl Class {
             false if self.is_of_newest(release) => self.standing() != Some(Standing::SkipsGeneral),
             false => !self.maybe_passed.contains(&release.version),
         };
-        is_for_device && release.version > self.active_version() && self.admits(release)
+        is_for_device && release.version > self.active_version() && self.admits(release) && !self.has_outlived(release)
     }
 
     /// The floor's own release, while its bundle should be active and is not.
@@ -235,12 +228,12 @@ impl Class {
 
     /// Whether activating `release` would undo no decision that the device knows of.
     pub fn admits(&self, release: &Release) -> bool {
-        self.bounds.iter().all(|bound| follows(release, bound))
+        self.bounds.iter().all(|bound| release.follows(bound))
     }
 
     /// Whether neither release of the newest statement may follow `bound`.
     pub fn is_newest_refused_by(&self, bound: &Release) -> bool {
-        self.newest.is_some() && !self.newest.iter().chain(self.staged()).any(|release| follows(release, bound))
+        self.newest.is_some() && !self.newest.iter().chain(self.staged()).any(|release| release.follows(bound))
     }
 
     /// Whether a head may be of a higher [rival](Self::rival) than the one known. Every node takes a release with an
@@ -258,8 +251,13 @@ impl Class {
             && self.active_head_version() != head.version;
         let is_twin = || head.version == newest.version && !head.is_like(&newest.statement().head());
         let is_forgotten = head.version > newest.decision() && head.version.epoch() < newest.version.epoch();
+        // A device must learn of the highest revocation that it lacks, whichever rival came first.
+        let rank = |version, urgent| (self.takes.then_some(urgent), version);
         (is_left_out || (!self.takes && (is_forgotten || is_twin())))
-            && self.rival.as_ref().is_none_or(|rival| head.version > rival.version)
+            && self
+                .rival
+                .as_ref()
+                .is_none_or(|rival| rank(head.version, lead.urgent) > rank(rival.version, rival.urgent))
     }
 
     /// Keeps `release` as the [displaced](Self::displaced) one, if it is the highest that the floor's own overlooks.
@@ -289,7 +287,12 @@ impl Class {
     /// [`Self::known_releases`], and then the ones that are kept only to show that a revocation is missing.
     pub fn stored_releases(&self) -> impl Iterator<Item = &Release> {
         let is_other = |witness: &&Release| self.known_releases().all(|known| known.version != witness.version);
-        self.known_releases().chain(self.revocations.witnesses().filter(is_other))
+        self.known_releases().chain(self.heard.witnesses().filter(is_other))
+    }
+
+    /// All that the node may offer of the class, by any outlet: [`Self::releases`], the shortcut and the stand-in.
+    pub fn offered(&self, trust: &Trust, holdings: &Holdings) -> impl Iterator<Item = &Release> + use<'_> {
+        self.releases().chain(self.shortcut()).chain(self.stand_in(trust, holdings))
     }
 
     /// The earliest release that is held of those with the newest's urgent version, unless that is the newest itself.
@@ -314,6 +317,31 @@ impl Class {
         offers::best(Reason::Donor, release, self.former(trust), held_in(holdings))
     }
 
+    /// The [donors](Self::donor) for all the checkpoints that the device could not make.
+    pub fn donors<'a>(&'a self, trust: &'a Trust, holdings: &'a Holdings) -> impl Iterator<Item = &'a Release> {
+        self.work.unmade.iter().filter_map(|unmade| self.donor(*unmade, trust, holdings))
+    }
+
+    /// The donor of a device that has gone back to an earlier bundle without the steps: the release that first brought it.
+    pub fn original(&self, trust: &Trust, holdings: &Holdings) -> Option<&Release> {
+        offers::best(Reason::Original, self.active.as_ref()?, self.former(trust), held_in(holdings))
+    }
+
+    /// Works out [`Work::needs_shortcut`]. `is_rejected` tells the releases that have failed the device's check.
+    pub fn review_need(&mut self, is_rejected: impl Fn(&Release) -> bool) {
+        let Work { broken, unfit, short_bytes, short_memory_bytes, .. } = &self.work;
+        let is_too_large = |it: &Release| self.is_of_newest(it) && *short_bytes.max(short_memory_bytes) > 0;
+        let is_failed_successor = |it: &Release| {
+            !it.is_urgent_decision()
+                && (is_rejected(it) || broken.contains(&it.version) || *unfit == it.version || is_too_large(it))
+        };
+        self.work.needs_shortcut = self.newest.as_ref().is_some_and(|newest| {
+            self.lacks_urgent(newest.urgent)
+                && is_failed_successor(newest)
+                && self.fallback().is_none_or(|it| it.urgent != newest.urgent || is_failed_successor(it))
+        });
+    }
+
     /// The releases that may be offered in place of a later one, apart from the active one.
     fn former<'a>(&'a self, trust: &Trust) -> impl Iterator<Item = &'a Release> {
         self.in_between.releases().chain(self.history.releases()).filter(|release| trust.upholds(release))
@@ -325,14 +353,17 @@ impl Class {
         if self.newest.as_ref().is_some_and(ends_class) {
             self.history = History::default();
         }
-        self.revocations.settle(self.last_decision());
+        self.settle_heard();
         self.history.follow(self.releases().chain(self.in_between.others()).cloned().collect(), self.newest.as_ref());
         let is_held = held_in(holdings);
-        let given = self.history.releases().filter(|it| trust.upholds(it) && it.payloads().any(is_held));
-        let shortcut = |newest| offers::best(Reason::Shortcut, newest, given.chain(&self.active), is_held);
+        let given = self.history.releases().filter(|it| it.payloads().any(is_held)).chain(&self.active);
+        let shortcut = |newest| offers::best(Reason::Shortcut, newest, given.filter(|it| trust.upholds(it)), is_held);
         self.shortcut = self.newest.as_ref().and_then(shortcut).map(|release| release.version);
-        let offered = [self.shortcut, self.stand_in(trust, holdings).map(|release| release.version)];
-        self.history.prune(offered, holdings, now);
+        let shortcut = self.shortcut().or_else(|| self.lapsed_shortcut(trust));
+        let offered = [shortcut, self.stand_in(trust, holdings), self.original(trust, holdings)];
+        let offered = offered.map(|release| release.map(|it| it.version));
+        let earliest = self.earliest(trust).filter(|_| self.may_have_bytes(trust));
+        self.history.prune(offered, earliest.map(|it| it.version), holdings, now);
     }
 
     /// Whether a release of this version could be a neighbour's [donor](Self::donor) that is of use here, and new.
@@ -344,51 +375,27 @@ impl Class {
     }
 
     /// Whether this urgent version is above the active decision, or in a relayed class above what the device can pass
-    /// on.
+    /// on. A lower one that this decision left out counts too, but only while the newest release would bring it.
     pub fn lacks_urgent(&self, urgent: Version) -> bool {
-        let active =
-            self.takes.then(|| self.active.as_ref().map_or(Version::NONE, |active| active.general_body().decision()));
-        active.or(self.carried.map(|carried| carried.decision)).is_some_and(|had| urgent > had)
-    }
-
-    /// The highest urgent version that the device has heard of, unless the active decision is as late. A release that
-    /// only repeats an earlier decision does not end that, since its signer may never have heard of the revocation.
-    pub fn missing_urgent(&self) -> Option<Version> {
-        let heard = self.revocations.highest().filter(|_| self.takes);
-        self.targets().map(|it| it.urgent).chain(heard).max().filter(|it| self.lacks_urgent(*it))
-    }
-
-    /// Remembers the urgent version of `release`, unless it only signs again what the device has already gone past. A
-    /// class that is no longer taken counts too, since its last bundle comes back if it is taken again.
-    pub fn note_revocation(&mut self, release: &Release) {
-        let is_passed = self.bounds.iter().any(|bound| bound.place().succeeds(&release.place()));
-        if (self.takes || self.floor.is_some()) && release.urgent > self.last_decision() && !is_passed {
-            self.revocations.hear(release);
-        }
-    }
-
-    /// The decision of the release that is active, or was so last.
-    fn last_decision(&self) -> Version {
-        self.active.as_ref().or(self.floors_own()).map_or(Version::NONE, |release| release.general_body().decision())
+        let active = self.active.as_ref().map(|active| (active.general_body().decision(), active.urgent));
+        let (decision, included) = self.carried.map(|it| (it.decision, it.urgent)).or(active).unwrap_or_default();
+        let brings = |newest: &Release| newest.urgent == urgent && newest.decision() > decision && self.admits(newest);
+        urgent > decision || (urgent > included && self.newest.iter().any(brings))
     }
 
     fn floors_own(&self) -> Option<&Release> {
         self.bounds.iter().find(|bound| self.floor == Some(bound.version))
     }
 
-    /// Forgets what replaced keys have said of the class, if the device has no bundle of it and none to fetch. A delegate
-    /// may still have an earlier release that counts, so its class's revocations stay.
-    pub fn forget_if_unused(&mut self, trust: &Trust) {
-        if self.takes && self.shown().is_none() && self.targets().next().is_none() {
-            self.rumoured = None;
-            if !trust.root().release_keys.iter().any(|key| key.delegates(&self.name)) {
-                self.revocations = Revocations::default();
-            }
-        }
-    }
-
-    /// Raises [`Self::carried`] to what is held.
+    /// Raises [`Self::carried`] to what is held. That ends the fallback's claim to room, so it waits while a payload of
+    /// the fallback is being stored.
     pub fn note_carried(&mut self, holdings: &Holdings) {
+        let is_storing = |spec: &PayloadSpec| {
+            holdings.get(&spec.id).and_then(|holding| holding.partial()).is_some_and(|it| it.stage == Stage::Finishing)
+        };
+        if self.fallback().is_some_and(|fallback| fallback.payloads().any(is_storing)) {
+            return;
+        }
         self.carried = self.carried.map(|carried| carried.advanced(self.known_releases(), holdings));
     }
 
@@ -427,7 +434,7 @@ impl Class {
     }
 
     /// Takes a release that [`Self::would_take`] allows.
-    pub fn take(&mut self, release: Release, now: Uptime) {
+    pub fn take(&mut self, release: Release, trust: &Trust, now: Uptime) {
         let is_repeat = self
             .releases()
             .chain(self.in_between.others())
@@ -436,8 +443,7 @@ impl Class {
             self.same_date = Some((release.version, now));
         }
         self.dates.hear(release.issued, now);
-        self.highest_heard = self.highest_heard.max(release.version).max(self.rumoured.take().unwrap_or_default());
-        self.note_revocation(&release);
+        self.hear_release(&release, trust);
         if release.version < self.newest_version() {
             self.in_between.add(release, now);
         } else if let Some(old) = self.newest.replace(release) {

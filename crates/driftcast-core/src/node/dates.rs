@@ -44,6 +44,15 @@ impl Dates {
         (issued.unix_ms() - SKEW_MS <= heard_ms).then(|| issued.unix_ms().min(heard_ms))
     }
 
+    /// How old a statement is at least. `None` if it is from before the start, and its date does not tell.
+    pub fn least_age_us(&self, issued: Timestamp, clock: &Clock, now: Uptime) -> Option<u64> {
+        let age_ms = match clock.time_ms(millis(now)).zip(self.issued_ms(issued, clock)) {
+            Some((time_ms, issued_ms)) => time_ms - issued_ms,
+            None => millis(now) - self.heard_ms(issued).filter(|heard_ms| *heard_ms > millis(clock.started()))?,
+        };
+        Some((age_ms.max(0) as u64).saturating_mul(1_000))
+    }
+
     /// Each issue time, with the device's own clock when it was first heard. Whether that clock or the issuer's was wrong
     /// may show only after a restart, even if the two agreed.
     pub fn saved(&self, clock: &Clock) -> Vec<(Timestamp, Timestamp)> {

@@ -1,9 +1,9 @@
-//! The heartbeats of delegates. They serve a device that has lost its floor: the issuer may have missed a delegate's
-//! revocation, so its own heartbeat never gives a delegated class's newest version. They also show a beam a slow clock.
+//! The heartbeats of delegates. The issuer may have missed a delegate's revocation, so only they can confirm a delegated
+//! class, or vouch for it on a device that has lost its floor. They also show a beam a slow clock.
 
 use std::collections::BTreeMap;
 
-use super::clock::{Clock, Pace, millis};
+use super::clock::{Clock, Pace, SKEW_MS, millis};
 use crate::statement::{Head, Heartbeat, Release, Statement, Trust};
 use crate::wire::Awaited;
 use crate::{ClassName, Timestamp, Uptime, Version};
@@ -16,6 +16,8 @@ struct Heard {
     heartbeat: Heartbeat,
     at: Uptime,
     keeps_pace: bool,
+    /// Whether it is known not to have come long before its date. Any other may be of any age.
+    is_well_dated: bool,
     pace: Pace,
     /// How far the delegate's clock is behind the issuer's. Only a heartbeat that kept pace shows that, since any other
     /// may just be old.
@@ -27,23 +29,41 @@ impl Delegates {
         self.0.get(&head.signer).is_some_and(|held| head.version <= held.heartbeat.counter)
     }
 
-    pub fn take(&mut self, heartbeat: Heartbeat, now: Uptime, signed_time: Timestamp) {
+    /// Returns whether its listings differ from those of the delegate's last.
+    pub fn take(&mut self, heartbeat: Heartbeat, now: Uptime, signed_time: Timestamp, clock: &Clock) -> bool {
         let signer = heartbeat.statement().head().signer;
+        let is_news = self.0.get(&signer).is_none_or(|last| last.heartbeat.newest != heartbeat.newest);
         let (mut pace, last_lag_ms) = self.0.get(&signer).map(|last| (last.pace, last.lag_ms)).unwrap_or_default();
         let keeps_pace = pace.hear(now, heartbeat.time).is_some();
         let lag_ms = if keeps_pace { (signed_time.unix_ms() - heartbeat.time.unix_ms()).max(0) } else { last_lag_ms };
-        self.0.insert(signer, Heard { heartbeat, at: now, keeps_pace, pace, lag_ms });
+        let is_well_dated = clock.time_ms(millis(now)) >= Some(heartbeat.time.unix_ms() - SKEW_MS);
+        self.0.insert(signer, Heard { heartbeat, at: now, keeps_pace, is_well_dated, pace, lag_ms });
+        is_news
     }
 
     /// How slow the clock that dated a release may be, if it is a delegate's.
     pub fn lag_ms(&self, release: &Release, trust: &Trust) -> i64 {
+        self.of_signer(release, trust).map_or(0, |heard| heard.lag_ms)
+    }
+
+    fn of_signer(&self, release: &Release, trust: &Trust) -> Option<&Heard> {
         let key = trust.signer_of(release).map(|signer| signer.key);
         let mut listed = (1..=u8::MAX).zip(&trust.root().release_keys).filter(|(_, it)| Some(it.key) == key);
-        listed.find_map(|(signer, _)| self.0.get(&signer)).map_or(0, |heard| heard.lag_ms)
+        listed.find_map(|(signer, _)| self.0.get(&signer))
+    }
+
+    /// The time of the last heartbeat in which the delegate that signed `release` calls it the newest.
+    pub fn signers_time(&self, release: &Release, trust: &Trust) -> Option<Timestamp> {
+        let heartbeat = &self.of_signer(release, trust).filter(|heard| heard.is_well_dated)?.heartbeat;
+        heartbeat.listing(release.class.id())?.names(release.general_body()).then_some(heartbeat.time)
+    }
+
+    pub fn heartbeats(&self) -> impl Iterator<Item = &Heartbeat> {
+        self.0.values().map(|heard| &heard.heartbeat)
     }
 
     pub fn statements(&self) -> impl Iterator<Item = &Statement> {
-        self.0.values().map(|heard| heard.heartbeat.statement())
+        self.heartbeats().map(Heartbeat::statement)
     }
 
     /// The highest version that a class's delegates give it, if each has signed a fresh heartbeat: one may not have
@@ -54,14 +74,26 @@ impl Delegates {
         &self,
         class: &ClassName,
         retirement: Option<Version>,
+        issuers_bound: Version,
         trust: &Trust,
         clock: &Clock,
     ) -> Option<Version> {
         let mut highest = None;
         for signer in signers(class, trust) {
-            highest = highest.max(self.fresh(signer, clock)?.version_of(class.id()));
+            let heartbeat = self.fresh(signer, clock)?;
+            let bound = heartbeat.least_listing(class).map(|listing| listing.version.max(issuers_bound));
+            highest = highest.max(heartbeat.version_of(class.id()).or(bound.filter(|it| *it != Version::NONE)));
         }
-        highest.or(retirement)
+        Some(highest.or(retirement)?.max(issuers_bound))
+    }
+
+    /// The time up to which all of its class's delegates have spoken, if one of them calls `release` the newest.
+    pub fn confirmation(&self, release: &Release, trust: &Trust) -> Option<Timestamp> {
+        let heard = |signer| self.0.get(&signer).filter(|heard| heard.is_well_dated).map(|heard| &heard.heartbeat);
+        let heartbeats: Vec<_> = signers(&release.class, trust).map(heard).collect::<Option<_>>()?;
+        let mut listings = heartbeats.iter().filter_map(|heartbeat| heartbeat.listing(release.class.id()));
+        let is_named = listings.any(|listing| listing.names(release.general_body()));
+        heartbeats.iter().map(|heartbeat| heartbeat.time).min().filter(|_| is_named)
     }
 
     /// The heartbeats that [`Self::version_of`] lacks for these classes.

@@ -2,18 +2,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
+
 use super::agenda::Agenda;
 use super::catalog::{Catalog, Class};
 use super::clock::Clock;
+use super::heard_file;
 use super::holding::Holdings;
 use super::job::Task;
 use super::notes::Notes;
 use super::timers::{RETRY_US, Timer};
-use crate::Uptime;
 use crate::statement::Release;
 use crate::storage::{Key, StorageError};
+use crate::{Timestamp, Uptime};
 
-/// Heartbeats are saved no more often than this, to spare flash.
+/// Heartbeats that only repeat the last one are saved no more often than this, to spare flash.
 const NOTES_US: u64 = 600 * 1_000_000;
 /// Writes to the cache are synced this much later, so that they share syncs and keep out of an activation's way.
 const SYNC_DELAY_US: u64 = 1_000_000;
@@ -27,18 +30,41 @@ pub struct Files {
     /// No release of a later epoch is activated, since a restart could not verify it.
     pub saved_epoch: u32,
     pub trust_failed: bool,
+    /// What the store has been given as [`Catalog::complete_since`].
+    pub complete_since: Option<Timestamp>,
     notes_failed: bool,
     are_notes_put_off: bool,
+    /// Whether the node has learnt something for which no write of the notes has been queued.
+    has_news: bool,
+    /// The records that are in the store or on their way there. `None` if that is not known.
+    heard: Option<Bytes>,
     /// What the store has apart from the notes, if it was saved in this boot.
     spare_clock: Option<Clock>,
+    /// The hardware clock's lead at the start, or when the notes were last saved.
+    pub saved_lead_ms: i64,
     pub notes_due_at: Uptime,
     /// The failure that has been reported, until a change succeeds again.
     pub trouble: Option<String>,
 }
 
 impl Files {
-    pub fn restore(releases: &[Release], saved_epoch: u32, spare_clock: Option<Clock>) -> Self {
-        Self { releases: releases.iter().map(Key::of_release).collect(), saved_epoch, spare_clock, ..Self::default() }
+    pub fn restore(releases: &[Release], saved_epoch: u32, spare_clock: Option<Clock>, heard: Bytes) -> Self {
+        Self {
+            releases: releases.iter().map(Key::of_release).collect(),
+            saved_epoch,
+            spare_clock,
+            heard: Some(heard),
+            ..Self::default()
+        }
+    }
+
+    /// Notes that the node has learnt something which must not wait for the next regular save.
+    pub fn note_news(&mut self) {
+        self.has_news = true;
+    }
+
+    pub fn has_news(&self) -> bool {
+        self.has_news
     }
 
     pub fn save_notes(&mut self, now: Uptime, catalog: &Catalog, clock: &Clock, agenda: &mut Agenda) {
@@ -51,7 +77,13 @@ impl Files {
     }
 
     /// Saves them without putting off the next regular save, which keeps the heartbeat that follows a release.
-    pub fn save_notes_early(&self, now: Uptime, catalog: &Catalog, clock: &Clock, agenda: &mut Agenda) {
+    pub fn save_notes_early(&mut self, now: Uptime, catalog: &Catalog, clock: &Clock, agenda: &mut Agenda) {
+        self.has_news = false;
+        self.saved_lead_ms = clock.saved(now).hardware_lead_ms.unwrap_or(0);
+        let heard = heard_file::to_bytes(catalog);
+        if self.heard.replace(heard.clone()).is_none_or(|saved| saved != heard) {
+            agenda.queue(if heard.is_empty() { Task::Remove(Key::Heard) } else { Task::Write(Key::Heard, heard) });
+        }
         agenda.queue(Task::Write(Key::Notes, Notes::of(catalog, clock, now).to_bytes()));
     }
 
@@ -83,6 +115,13 @@ impl Files {
         self.releases.extract_if(.., |key| !kept.contains_key(key)).for_each(|key| agenda.queue(Task::Remove(key)));
     }
 
+    pub fn save_complete_since(&mut self, catalog: &Catalog, agenda: &mut Agenda) {
+        let date = catalog.complete_since();
+        if std::mem::replace(&mut self.complete_since, date) != date {
+            agenda.queue(Task::SaveCompleteSince(date));
+        }
+    }
+
     /// Notes that the store has these releases.
     pub fn note_stored(&mut self, releases: &[Release]) {
         self.releases.extend(releases.iter().map(Key::of_release));
@@ -94,6 +133,23 @@ impl Files {
             agenda.counters.damaged_files += 1;
             agenda.queue(Task::Remove(key.clone()));
         }
+    }
+
+    /// Removes the records once the device has caught up with all of them.
+    pub fn remove_spent_records(&mut self, catalog: &Catalog, agenda: &mut Agenda) {
+        if self.may_have_records() && catalog.classes.values().all(|class| class.record_to_save().is_none()) {
+            self.heard = Some(Bytes::new());
+            agenda.queue(Task::Remove(Key::Heard));
+        }
+    }
+
+    fn may_have_records(&self) -> bool {
+        self.heard.as_ref().is_none_or(|heard| !heard.is_empty())
+    }
+
+    /// Has the next save of the notes write the records again.
+    pub fn forget_heard(&mut self) {
+        self.heard = None;
     }
 
     /// Has the next plan write every release again.
@@ -111,6 +167,7 @@ impl Files {
         match key {
             Key::Release(..) => drop(self.releases.remove(&key)),
             Key::Notes => self.notes_failed = true,
+            Key::Heard => (self.heard, self.notes_failed) = (None, true),
             Key::Payload(_) | Key::MerkleCap(_) | Key::Journal(_) | Key::Fountain => {}
         }
     }
@@ -145,6 +202,7 @@ impl Files {
         for key in std::mem::take(&mut self.failed_removals) {
             let is_in_use = match &key {
                 Key::Payload(id) | Key::MerkleCap(id) | Key::Journal(id) => holdings.contains_key(id),
+                Key::Heard => self.may_have_records(),
                 _ => self.releases.contains(&key),
             };
             if !is_in_use {

@@ -104,6 +104,11 @@ impl Node {
         self.state.config.classes.as_ref().is_some_and(BTreeSet::is_empty)
     }
 
+    /// The memory limit, which a driver's tables of guests must fit too.
+    pub fn memory_limit_bytes(&self) -> u64 {
+        self.state.config.memory_bytes
+    }
+
     /// Whether the node needs a statement that only its reports ask for: an older release with a revocation that it
     /// lacks, or a heartbeat that vouches for a class.
     pub fn awaits_offer(&self) -> bool {

@@ -66,6 +66,7 @@ impl History {
 
     /// Takes over the releases that the catalog has given up.
     pub fn follow(&mut self, current: Vec<Release>, newest: Option<&Release>) {
+        let newest = newest.filter(|newest| !newest.lineage.is_superseded);
         let end = newest.map(|newest| newest.position());
         let mut releases = std::mem::replace(&mut self.current, current);
         releases.extend(self.former.drain(..).map(|former| former.release));
@@ -81,8 +82,15 @@ impl History {
         self.former.extend(releases.into_iter().map(|release| Former { release, kept: Vec::new(), depth: 0 }));
     }
 
-    /// Forgets the releases that no longer add anything. Those that are `offered` keep all their whole payloads.
-    pub fn prune(&mut self, offered: [Option<Version>; 2], holdings: &Holdings, now: Uptime) {
+    /// Forgets the releases that no longer add anything. Those that are `offered` keep all their whole payloads, and the
+    /// `earliest` of the newest's urgent version keeps at least its statement.
+    pub fn prune(
+        &mut self,
+        offered: [Option<Version>; 3],
+        earliest: Option<Version>,
+        holdings: &Holdings,
+        now: Uptime,
+    ) {
         if self.former.is_empty() {
             return;
         }
@@ -97,14 +105,16 @@ impl History {
             let (mut kept, mut depth) = (cover.add(&release), checkpoints);
             let checkpoint = &release.checkpoint.payload;
             checkpoints += usize::from(kept.contains(checkpoint) && is_held(checkpoint));
+            let is_earliest = earliest == Some(release.version);
             if leased.contains(&release) {
                 (kept, depth) = (whole(&release), 0);
             } else if checkpoints > FORMER_CHECKPOINTS || self.former.len() >= MAX_RELEASES {
+                self.former.extend(is_earliest.then_some(Former { release, kept: Vec::new(), depth }));
                 continue;
             } else if offered.contains(&Some(release.version)) {
                 kept = whole(&release);
             }
-            let is_kept = !kept.is_empty() || self.is_donor(&release);
+            let is_kept = !kept.is_empty() || is_earliest || self.is_donor(&release);
             self.former.extend(is_kept.then_some(Former { release, kept, depth }));
         }
     }

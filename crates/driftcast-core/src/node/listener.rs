@@ -14,14 +14,12 @@ use super::receive;
 use super::state::State;
 use crate::Now;
 use crate::statement::{Head, Kind};
-use crate::wire::{self, Part};
+use crate::wire::{self, MAX_PARTS, Part};
 
 /// This many parts wait for their release or anchor, which is enough for a statement to be lost twice in a row.
 const MAX_WAITING: usize = 64;
 /// This many frames of early roots are held, which is enough for a chain of about 30.
 const MAX_ROOT_FRAMES: usize = 128;
-/// No frame of a beam has more: the pieces of a statement, and an anchor.
-const MAX_PARTS: usize = 12;
 /// Only a link that is fast enough not to need this has longer frames.
 const MAX_PART_BYTES: usize = 1472;
 

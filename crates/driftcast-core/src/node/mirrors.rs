@@ -5,22 +5,29 @@ use std::collections::BTreeMap;
 
 use super::catalog::Class;
 use super::holding::PayloadState;
+use super::job::Task;
 use super::link::{MirrorState, Order, next_order};
 use super::partial::InsertResult;
 use super::{Node, Traffic};
 use crate::mirror::{BlockFile, Entry, Head, Offer, StatementFile};
+use crate::payload::PayloadSpec;
 use crate::statement::{Release, Statement, StatementError};
 use crate::wire::Part;
 use crate::{ClassId, Now, Timestamp, Version};
 
 impl Node {
-    /// What the node could put into a mirror. It reads nothing.
+    /// What the node could put into a mirror, which is a one-way link as a beam is. It reads nothing.
     pub fn offer(&self) -> Offer {
         let (catalog, holdings) = (&self.state.catalog, &self.state.payloads.holdings);
-        let releases: Vec<Release> = (catalog.classes.values())
-            .flat_map(|class| class.releases().chain(class.shortcut()).chain(class.stand_in(&catalog.trust, holdings)))
-            .map(Release::general)
-            .collect();
+        let mut releases = Vec::new();
+        for class in catalog.classes.values() {
+            let held = class.offered(&catalog.trust, holdings).chain(class.donors(&catalog.trust, holdings));
+            let may_offer = |release: &Release| match class.is_of_newest(release) {
+                true => catalog.may_beam(class),
+                false => catalog.may_beam_former(class, release),
+            };
+            releases.extend(held.map(Release::general).filter(may_offer));
+        }
         let payloads = releases.iter().flat_map(|release| release.all_payloads()).filter_map(|spec| {
             let PayloadState::Whole(merkle_cap) = &holdings.get(&spec.id)?.state else { return None };
             Some((spec.id, merkle_cap.clone()))
@@ -37,8 +44,12 @@ impl Node {
         let lacked = releases.filter_map(|entry| {
             let class = catalog.classes.get(&entry.class);
             let is_news = |class: &Class| {
+                let is_shortcut =
+                    !catalog.is_issuers && class.may_take_shortcut(entry.version, entry.urgent(), &catalog.trust);
+                let is_donor = class.may_take_donor(entry.version) && lacks_checkpoint(head, class);
                 class.releases().all(|held| held.general_body().version != entry.version)
-                    && class.would_take(entry.version, entry.urgent(), || true)
+                    && (class.would_take(entry.version, entry.urgent(), || true)
+                        || ((is_shortcut || is_donor) && head.epoch() == catalog.trust.epoch()))
             };
             let is_urgent = class.map_or(entry.urgent() != Version::NONE, |class| class.lacks_urgent(entry.urgent()));
             class.is_none_or(is_news).then(|| (entry.file(), Traffic::of(is_urgent)))
@@ -46,10 +57,10 @@ impl Node {
         root.chain(lacked).collect()
     }
 
-    /// The release that an entry names, if the node has verified it.
+    /// The verified release with an entry's class and version. The entry's mark does not count, since it covers the stamp.
     pub fn release_of(&self, entry: &Entry) -> Option<&Release> {
         let mut known = self.state.catalog.classes.get(&entry.class)?.known_releases();
-        known.find(|known| known.version == entry.version && StatementFile::of(known.statement()) == entry.file())
+        known.find(|known| known.version == entry.version)
     }
 
     /// A signed version that a mirror lacks, in words, if the node knows of one.
@@ -98,6 +109,14 @@ impl Node {
         new
     }
 
+    /// Has a payload checked that the driver could not read or mint from. If it is damaged, the node fetches it again.
+    pub fn doubt_payload(&mut self, now: Now, spec: PayloadSpec) {
+        if self.state.payloads.is_whole(spec.id) {
+            self.state.agenda.queue(Task::CheckPayload(spec));
+            self.settle(now);
+        }
+    }
+
     /// Whether more of a block's symbols would be of use now.
     pub fn needs_block(&self, file: &BlockFile) -> bool {
         self.state
@@ -115,4 +134,13 @@ impl Node {
     pub fn signed_time(&self) -> Timestamp {
         self.state.catalog.signed_time()
     }
+}
+
+/// Whether a mirror names the class's newest release without its checkpoint.
+fn lacks_checkpoint(head: &Head, class: &Class) -> bool {
+    class.newest.as_ref().is_some_and(|newest| {
+        let mut entries =
+            head.releases.iter().filter(|it| it.version == newest.version && it.class == newest.class.id());
+        entries.any(|entry| entry.given(newest).all(|spec| *spec != newest.checkpoint.payload))
+    })
 }

@@ -22,6 +22,7 @@ mod ending;
 mod files;
 mod fountain;
 mod gateway;
+mod heard_file;
 mod history;
 mod holding;
 mod job;
@@ -31,6 +32,7 @@ mod link;
 mod listener;
 mod mints;
 mod mirrors;
+mod none_yet;
 mod notes;
 mod partial;
 mod payloads;
@@ -49,7 +51,7 @@ mod witnesses;
 use std::collections::{BTreeMap, BTreeSet};
 
 pub use admission::ImportReport;
-pub use carry::Export;
+pub use carry::{Carriage, Export};
 pub use clock::ClockTrust;
 pub use counters::{Counters, Refusals};
 pub use coverage::{Claim, Counts, Coverage, Digests, Gaps, Point, ReleaseCoverage, StageCounts, StagedCoverage};
@@ -89,6 +91,7 @@ pub struct Node {
     stirred: BTreeSet<LinkId>,
     receipts: Option<receipts::Watch>,
     noted: gateway::Noted,
+    none_yet: none_yet::NoneYet,
 }
 
 impl Node {
@@ -100,9 +103,9 @@ impl Node {
 
     /// As [`Self::restore`], for a device that has a draw or groups.
     pub fn restore_as(config: Profile, recovered: Recovered, seed: u64, now: Now) -> Self {
-        let (links, free_links, listeners, chains, stirred, receipts, noted) = Default::default();
+        let (links, free_links, listeners, chains, stirred, receipts, noted, none_yet) = Default::default();
         let state = State::restore(config, recovered, seed, now);
-        Self { state, links, free_links, listeners, chains, stirred, receipts, noted }
+        Self { state, links, free_links, listeners, chains, stirred, receipts, noted, none_yet }
     }
 
     /// Adds a link, and returns its id. The id of a removed link may be given out again.
@@ -143,6 +146,11 @@ impl Node {
         self.state.offer_draw(fresh);
     }
 
+    /// Gives the node the retirements that [removed nothing](crate::storage::Storage::is_none_yet) before it started.
+    pub fn recall_none_yet(&mut self, retirements: BTreeSet<(crate::ClassName, crate::Version)>) {
+        self.none_yet.0 = retirements;
+    }
+
     /// Lets a wire's budget pay for all of the classes that the device does not take, and not only for their small
     /// revocations. It is off because those classes can starve the device's own. Turn it on for the uplink of a unit
     /// that serves other classes than it takes. See `journal/metered-wires.md`.
@@ -164,7 +172,12 @@ impl Node {
         self.settle(now);
     }
 
-    /// Says that the operator's checks have changed, so that each rejected bundle is tried again at once.
+    /// Says that these classes have another check now. A bundle that is on its way starts again, so that it meets that one.
+    pub fn restart_checks(&mut self, classes: BTreeSet<crate::ClassName>) {
+        self.state.restart_checks(classes);
+    }
+
+    /// Has each rejected bundle tried again at once, since its check may have been mended. It is rejected until it passes.
     pub fn check_again(&mut self, now: Now) {
         self.state.check_again();
         self.settle(now);
@@ -339,7 +352,8 @@ impl Node {
     }
 
     /// Gives [`Boot::hardware_lead_ms`](crate::Boot::hardware_lead_ms) as it is after a step of the wall clock, so that a
-    /// schedule does not take the step for time that has passed.
+    /// schedule does not take the step for time that has passed. Give it also now and then, and before a stop, since the
+    /// time off at the next boot is measured from it.
     pub fn observe_hardware_lead(&mut self, now: Now, lead_ms: i64) {
         self.state.observe_hardware_lead(now, lead_ms);
         self.settle(now);
@@ -352,6 +366,7 @@ impl Node {
 
     /// Takes the result of a job from [`Self::poll_job`]. Every job must be finished, or its lane stays taken.
     pub fn finish(&mut self, now: Now, done: Done) {
+        self.none_yet.note(&done);
         if let Some(minted) = self.state.finish(now, done) {
             self.noted.note_minted(&minted.links, minted.id, &minted.subtree);
             if let Some(Evicted { id, index, links }) = minted.evicted {
@@ -412,7 +427,8 @@ impl Node {
 
     /// Each class's version, age and progress, and the state of the links and the store.
     pub fn status(&self, now: Now) -> Status {
-        self.state.for_status().status(now, self.links.iter().flatten().map(|link| link.status(now.uptime)).collect())
+        let links = self.links.iter().flatten().map(|link| link.status(now.uptime)).collect();
+        self.none_yet.show(self.state.for_status().status(now, links), &self.state.config)
     }
 
     /// Totals since the node started.
@@ -454,6 +470,11 @@ impl Node {
     /// The newest heartbeat of the current epoch.
     pub fn heartbeat(&self) -> Option<&Heartbeat> {
         self.state.catalog.heartbeat.as_ref()
+    }
+
+    /// The issuer's newest heartbeat, and then each delegate's.
+    pub fn heartbeats(&self) -> impl Iterator<Item = &crate::statement::Statement> {
+        self.state.catalog.heartbeats()
     }
 
     /// Equal on nodes that know the same root and the same newest releases.

@@ -5,12 +5,12 @@ use serde::{Deserialize, Serialize};
 
 use super::catalog::Catalog;
 use super::clock::{Clock, LoneStep, SavedClock};
-use super::witnesses::Record;
+use super::witnesses::{HARDWARE_LEAD, Record};
 use crate::statement::Statement;
 use crate::{ClassId, Timestamp, Uptime, Version, encoding, sha256};
 
 const FORMAT: u8 = 2;
-/// Format 2 with the rumours before it. It is written only while there are some.
+/// Format 2 with the rumours before it. Only earlier releases write it.
 const FORMAT_WITH_RUMOURS: u8 = 3;
 /// The clock's proven time is saved among the heartbeats' dates, under this one. Earlier releases skip a date that they
 /// do not hold, and would refuse a new field.
@@ -34,6 +34,17 @@ pub struct Notes {
     rumours: Vec<(ClassId, Version)>,
 }
 
+/// `body`, after its checksum.
+pub fn summed(body: &[u8]) -> Bytes {
+    [&sha256(body)[..CHECKSUM_BYTES], body].concat().into()
+}
+
+/// What was given to [`summed`], if it is intact.
+pub fn checked(bytes: &[u8]) -> Option<&[u8]> {
+    let (sum, body) = bytes.split_at_checked(CHECKSUM_BYTES)?;
+    sha256(body).starts_with(sum).then_some(body)
+}
+
 impl Notes {
     pub fn of(catalog: &Catalog, clock: &Clock, now: Uptime) -> Self {
         let heard = catalog.classes.iter().map(|(id, class)| (*id, class.dates.saved(clock)));
@@ -46,14 +57,15 @@ impl Notes {
             heard: heard.filter(|(_, dates)| !dates.is_empty()).collect(),
             heartbeats_heard: [catalog.heartbeat_dates.saved(clock), own.heartbeats_heard, earliest].concat(),
             twin_root: catalog.twin_root.clone(),
-            rumours: catalog.rumours().collect(),
+            rumours: Vec::new(),
         }
     }
 
     pub fn of_clock(clock: &Clock, now: Uptime) -> Self {
         let saved = clock.saved(now);
         let proof = saved.proven_ms.map(|proven_ms| (PROOF, Timestamp::from_unix_ms(proven_ms)));
-        Self { clock: Some(saved), heartbeats_heard: proof.into_iter().collect(), ..Self::default() }
+        let lead = saved.hardware_lead_ms.map(|lead_ms| (HARDWARE_LEAD, Timestamp(lead_ms as u64)));
+        Self { clock: Some(saved), heartbeats_heard: proof.into_iter().chain(lead).collect(), ..Self::default() }
     }
 
     /// What was saved of the earliest time, and the clock at that moment.
@@ -68,15 +80,16 @@ impl Notes {
         for (id, confirmed) in self.confirmed.into_iter().filter(|(_, (version, _))| version.epoch() == epoch) {
             catalog.classes.entry(id).and_modify(|class| class.confirmed = class.confirmed.max(Some(confirmed)));
         }
+        for (id, version) in self.rumours {
+            catalog.classes.entry(id).and_modify(|class| class.hear_rumour(version, &catalog.trust));
+        }
         for (id, dates) in self.heard {
             catalog.classes.entry(id).and_modify(|class| class.dates.restore(dates, clock));
         }
         let heartbeat = self.heartbeat.and_then(|statement| catalog.trust.verify_heartbeat(&statement).ok());
-        // The root may have reached the disk, and the notes that went with it not.
-        let voided = heartbeat.as_ref().filter(|heartbeat| heartbeat.counter.epoch() < epoch);
-        for (id, class) in &mut catalog.classes {
-            let saved = self.rumours.iter().find(|(of, _)| of == id).map(|(_, version)| *version);
-            class.rumoured = class.rumoured.max(saved).max(voided.and_then(|heartbeat| heartbeat.version_of(*id)));
+        // Its word counts even if a root has ended it, since an earlier release saved no records.
+        if let Some(heartbeat) = &heartbeat {
+            catalog.classes.values_mut().for_each(|class| class.hear_heartbeat(heartbeat, &catalog.trust));
         }
         let saved = heartbeat.filter(|heartbeat| heartbeat.counter.epoch() == epoch);
         match catalog.heartbeat.take() {
@@ -90,21 +103,17 @@ impl Notes {
     }
 
     pub fn to_bytes(&self) -> Bytes {
-        let mut body = match &self.rumours[..] {
-            [] => encoding::encode(&(FORMAT, self)),
-            rumours => encoding::encode(&(FORMAT_WITH_RUMOURS, rumours, self)),
-        };
+        let mut body = encoding::encode(&(FORMAT, self));
         let lone_step = self.clock.map_or(LoneStep::None, |clock| clock.lone_step);
         if lone_step != LoneStep::None || self.twin_root.is_some() {
             encoding::append(&mut body, &lone_step);
         }
         self.twin_root.iter().for_each(|twin| encoding::append(&mut body, twin));
-        [&sha256(&body)[..CHECKSUM_BYTES], &body].concat().into()
+        summed(&body)
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        let (sum, body) = bytes.split_at_checked(CHECKSUM_BYTES)?;
-        let notes = match body.split_first().filter(|_| sha256(body).starts_with(sum))? {
+        let notes = match checked(bytes)?.split_first()? {
             (1, rest) => Self::from_format_1(rest)?,
             (&FORMAT, rest) => Self::from_format_2(rest)?,
             (&FORMAT_WITH_RUMOURS, mut rest) => {
@@ -119,8 +128,11 @@ impl Notes {
         let notes: Self = encoding::take(&mut bytes)?;
         let lone_step = if bytes.is_empty() { LoneStep::None } else { encoding::take(&mut bytes)? };
         let twin_root = if bytes.is_empty() { None } else { Some(encoding::decode(bytes)?) };
-        let proven_ms = notes.heartbeats_heard.iter().find(|(date, _)| *date == PROOF).map(|(_, it)| it.unix_ms());
-        Some(Self { clock: notes.clock.map(|clock| SavedClock { lone_step, proven_ms, ..clock }), twin_root, ..notes })
+        let entry = |key| notes.heartbeats_heard.iter().find(|(date, _)| *date == key).map(|(_, it)| *it);
+        let proven_ms = entry(PROOF).map(|it| it.unix_ms());
+        let hardware_lead_ms = entry(HARDWARE_LEAD).map(|it| it.0 as i64);
+        let clock = notes.clock.map(|clock| SavedClock { lone_step, proven_ms, hardware_lead_ms, ..clock });
+        Some(Self { clock, twin_root, ..notes })
     }
 
     /// Format 1 saved how far the wall clock was behind, the time reached, and last a margin if it had one.
@@ -139,6 +151,7 @@ impl Notes {
             signed: None,
             lone_step: LoneStep::None,
             proven_ms: None,
+            hardware_lead_ms: None,
         };
         Some(Self { clock: Some(clock), heartbeat, confirmed, ..Self::default() })
     }

@@ -11,11 +11,8 @@ use super::state::State;
 use crate::capsule::Shard;
 use crate::payload::Branch;
 use crate::statement::{Head, StatementError};
-use crate::wire::Part;
+use crate::wire::{MAX_PARTS, Part};
 use crate::{Now, Uptime};
-
-/// No honest frame has more parts. It bounds the hashing that one frame can cause.
-const MAX_PARTS: usize = 24;
 
 /// Takes in one frame. Returns [`Traffic::Urgent`] if it brought something urgent that was new and passed its check.
 pub fn take_in(state: &mut State, link: &mut Link, chains: &mut Chains, clocks: Now, frame: &[u8]) -> Traffic {
@@ -87,14 +84,7 @@ fn take_shards(state: &mut State, link: &mut Link, clocks: Now, shards: &[Shard<
         }
     }
     state.replan_if_stale(clocks);
-    // Anyone can give a statement another stamp, and that copy may have come first.
-    let head = statement.head();
-    let known = state
-        .catalog
-        .classes
-        .values()
-        .flat_map(Class::known_releases)
-        .find(|it| it.version == head.version && it.statement().head().is_like(&head));
+    let known = state.catalog.classes.values().flat_map(Class::known_releases).find(|it| *it.statement() == statement);
     if let Some((id, tail)) = known.and_then(|release| Some((release.capsule_payload()?.0.id, &release.tail))) {
         state.claim(id, capsule.with_tail(tail));
     }

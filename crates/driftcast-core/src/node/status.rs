@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::rollout::{RolloutState, RolloutStatus};
 use super::catalog::{Catalog, Class};
+use super::class::Doubt;
 use super::clock::{Clock, ClockTrust, millis};
 use super::dates::Dates;
 use super::files::Files;
@@ -72,8 +73,8 @@ pub enum ClassState {
     Rejected,
     /// The device does not take the class, and holds it for others.
     Relaying,
-    /// The issuer calls another bundle the newest, but taking it would undo a later decision or reuse a version. Or the
-    /// class was delegated, and a root has replaced the key that signed the active bundle.
+    /// The issuer calls another bundle the newest, but taking it would undo a later decision or reuse a version. Or a
+    /// root has replaced the key that signed the active bundle, which may be a thief's.
     Disputed,
     /// The issuer has ended the class.
     Retired,
@@ -107,14 +108,14 @@ pub struct ClassStatus {
     pub confirmed_age_s: Option<f64>,
     /// The newest version that a release or a heartbeat has named.
     pub newest_version: Option<Version>,
-    /// The newest urgent version that a release has named, if the active version does not include it. It outlasts that
-    /// release, as when a new root ends its key.
+    /// The newest urgent version that a release or a heartbeat has named, if the active version does not include it.
     #[serde(default)]
     pub missing_urgent_version: Option<Version>,
     /// What the release of [`Self::version`] or [`Self::removed_version`] says for Open Policy Agent.
     #[serde(skip)]
     pub opa: Option<OpaClass>,
-    /// From this version on, only steps of rollouts have come, and the bundle was the same. A restart forgets it.
+    /// From this version on, only steps of rollouts have come, and the bundle was the same. Each repair raises it, to
+    /// above the repaired version. A restart forgets it.
     #[serde(skip)]
     pub unchanged_since: Option<Version>,
     /// How far fetching a newer version has got.
@@ -242,7 +243,10 @@ impl Sources<'_> {
 
     /// Why the device keeps its bundle, although the issuer has signed another as the newest.
     fn dispute(&self, class: &Class) -> Option<String> {
-        let is_refused = class.bounds.iter().any(|bound| class.is_newest_refused_by(bound));
+        // A shortcut may come before the release that was signed with it, which has the same urgent version.
+        let is_awaited =
+            |bound: &Release| class.newest.iter().any(|it| it.lineage.is_superseded && it.urgent >= bound.urgent);
+        let is_refused = class.bounds.iter().any(|bound| class.is_newest_refused_by(bound) && !is_awaited(bound));
         if let Some(newest) = class.newest.as_ref().filter(|_| is_refused) {
             let (version, decision) = (newest.version, newest.decision());
             if let Some(urgent) = class.bounds.iter().map(|bound| bound.urgent).find(|urgent| *urgent > newest.urgent) {
@@ -259,8 +263,13 @@ impl Sources<'_> {
         if let Some(active) = class.active.as_ref().filter(|active| self.is_abandoned(active)) {
             return Some(suspicion(active));
         }
-        let twin = class.active.as_ref().filter(|active| self.catalog.disputes(active))?;
-        Some(format!("the issuer gives version {} to another bundle; publish the class again", twin.version))
+        let active = class.active.as_ref()?;
+        Some(match class.doubt()? {
+            Doubt::LeftOut => suspicion(active),
+            Doubt::Twin => {
+                format!("the issuer gives version {} to another bundle; publish the class again", active.version)
+            }
+        })
     }
 
     /// Whether a release no longer counts, and no rotation will sign it again since its class was delegated. No heartbeat
@@ -274,30 +283,29 @@ impl Sources<'_> {
             && (!release.retires || heartbeat.iter().any(|it| it.least_of(&release.class) != Version::NONE))
     }
 
-    /// Whether a release no longer counts, and a heartbeat of later keys leaves its class out, as it does after a theft until
-    /// the operator has published the class. No newer version is announced meanwhile, so nothing else would show that.
-    fn is_left_out(&self, release: &Release) -> bool {
-        let later = self.catalog.heartbeat.as_ref().filter(|it| it.counter.epoch() > release.version.epoch());
-        !self.catalog.trust.upholds(release) && later.is_some_and(|it| it.version_of(release.class.id()).is_none())
-    }
-
     fn class_status(&self, class: &Class, ages: &Ages, now: Uptime) -> ClassStatus {
         let (active, target) = (class.active.as_ref().filter(|active| !active.retires), class.targets().next());
         // A release that is on its way ends a dispute, but not the doubt about a bundle that may be a thief's.
-        let is_open = target.is_none() || active.is_some_and(|active| self.is_abandoned(active));
+        let is_open = target.is_none()
+            || class.doubt() == Some(Doubt::LeftOut)
+            || active.is_some_and(|active| self.is_abandoned(active));
         let dispute = self.dispute(class).filter(|_| class.takes && is_open);
-        let due = class.due().map(|due| due.version);
-        let newest = class.newest_version().max(class.active_version()).max(self.announced(class));
-        let newest = newest.max(class.floor.max(class.rumoured).max(due).unwrap_or_default());
+        let due = class.due().or(class.overdue(&ages.clock, now));
+        let lapsed = self.lapsed_and_due(class, ages, now);
+        let newest = class.announced().max(due.map(|due| due.version).or(lapsed).unwrap_or_default());
         let is_unvouched = target.is_some_and(|target| !self.catalog.vouches_for(class, target));
         let rejection = target.and_then(|target| self.setbacks.rejection(target));
         // A release that is not due yet leaves the class current, even if it does not fit.
-        let shortage = shortage(class).filter(|_| target.is_some() || class.scheduled().is_none());
+        let shortage = shortage(class).filter(|_| target.or(due).is_some() || class.scheduled().is_none());
+        // The issuer has named no other bundle, so the note alone gives the doubt.
+        let is_only_doubted = class.doubt() == Some(Doubt::LeftOut)
+            && newest == class.active_version()
+            && !active.is_some_and(|active| self.is_abandoned(active));
         let state = match active {
             _ if !class.takes => ClassState::Relaying,
             None if class.floor.is_some() && class.active.is_none() => ClassState::Recovering,
             _ if rejection.is_some() => ClassState::Rejected,
-            _ if dispute.is_some() => ClassState::Disputed,
+            _ if dispute.is_some() && !is_only_doubted => ClassState::Disputed,
             _ if shortage.is_some() => ClassState::NoRoom,
             _ if is_unvouched => ClassState::Waiting,
             _ if newest > class.active_version() => ClassState::Fetching,
@@ -311,6 +319,8 @@ impl Sources<'_> {
             shortage
         } else if dispute.is_some() {
             dispute
+        } else if lapsed.is_some() {
+            Some("it is due, but its keys have been replaced, and the release of the new keys has not come".into())
         } else if is_unvouched && target.is_some_and(|target| ages.of(class, target).is_none()) {
             Some(
                 "the floor was lost or copied, and the clock is unknown or behind the issuer's dates; set the clock"
@@ -320,10 +330,8 @@ impl Sources<'_> {
             Some("the floor was lost or copied; waiting for a heartbeat or release signed after this start".into())
         } else if target.is_some_and(|target| class.work.broken.contains(&target.version)) {
             Some("the newest release's payloads do not give the bundle that was signed".into())
-        } else if state == ClassState::Current {
-            active.filter(|active| self.is_left_out(active)).map(suspicion)
         } else {
-            target.and(self.files.trouble.clone())
+            self.files.trouble.clone().filter(|_| target.is_some() || state == ClassState::Fetching)
         };
         let age_s = active.and_then(|active| ages.of(class, active));
         let confirmed = class.confirmed.filter(|(version, _)| active.is_some_and(|active| active.version == *version));
@@ -348,11 +356,6 @@ impl Sources<'_> {
             note,
             rollout: self.rollout_status(class, ages, now),
         }
-    }
-
-    /// The version that the heartbeat gives for the class.
-    fn announced(&self, class: &Class) -> Version {
-        self.catalog.heartbeat.as_ref().and_then(|heartbeat| heartbeat.version_of(class.name.id())).unwrap_or_default()
     }
 
     fn progress(&self, class: &Class, target: &Release) -> Progress {

@@ -27,6 +27,8 @@ pub enum Timer {
     Fountain,
     /// A scheduled release is due, or a staged one has been awaited for long enough.
     Rollout,
+    /// The time that has been counted towards a schedule's date is due to be saved.
+    Countdown,
     /// A heartbeat or a setback has just come, and the next wake acts on it.
     Soon,
 }

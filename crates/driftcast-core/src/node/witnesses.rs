@@ -1,21 +1,22 @@
 //! Which statements may tell the clock the earliest that it can be, and how the notes keep what they told it.
 
 use super::catalog::Catalog;
-use super::clock::{Clock, Earliest, SavedClock, SavedEarliest, Signed};
+use super::clock::{Clock, Earliest, SavedClock, Signed};
 use crate::statement::{Release, Trust};
 use crate::{Now, Timestamp, Uptime};
 
 /// The record's numbers are saved among the heartbeats' dates, under this one and those just below it. Earlier releases
 /// skip a date that they do not hold, and would refuse a new field.
 const FIRST_KEY: u64 = u64::MAX - 1;
-const NUMBERS: usize = 7;
+const NUMBERS: usize = 8;
+pub const HARDWARE_LEAD: Timestamp = key(1);
 
 /// What the notes keep of the earliest time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Record {
     /// The root under which its dates were signed.
     epoch: u32,
-    saved: SavedEarliest,
+    saved: Earliest,
 }
 
 impl Record {
@@ -25,15 +26,17 @@ impl Record {
     }
 
     pub fn to_entries(self) -> Vec<(Timestamp, Timestamp)> {
-        let Earliest { served_ms, signed, rests_on_hardware } = self.saved.times;
+        let Earliest { served_ms, signed, issued_ms, rests_on_hardware } = self.saved;
         let numbers: [_; NUMBERS] = [
             Some(self.epoch.into()),
-            self.saved.hardware_lead_ms,
+            // This place is that of the hardware clock's lead, which is saved with the clock.
+            None,
             rests_on_hardware.then_some(1),
             served_ms,
             signed.map(|signed| signed.last_ms),
             signed.map(|signed| signed.believed_ms),
             signed.map(|signed| signed.highest_ms),
+            issued_ms,
         ];
         let entry = |(place, number): (_, Option<i64>)| Some((key(place), Timestamp(number? as u64)));
         numbers.into_iter().enumerate().filter_map(entry).collect()
@@ -44,14 +47,14 @@ impl Record {
             let (_, number) = entries.iter().find(|(date, _)| *date == key(place))?;
             Some(number.0 as i64).filter(SavedClock::is_sane_ms)
         });
-        let [epoch, hardware_lead_ms, on_hardware, served_ms, last_ms, believed_ms, highest_ms] = numbers;
+        let [epoch, _, on_hardware, served_ms, last_ms, believed_ms, highest_ms, issued_ms] = numbers;
         let signed = || Some(Signed { last_ms: last_ms?, believed_ms: believed_ms?, highest_ms: highest_ms? });
-        let times = Earliest { served_ms, signed: signed(), rests_on_hardware: on_hardware.is_some() };
-        Some(Self { epoch: epoch?.try_into().ok()?, saved: SavedEarliest { times, hardware_lead_ms } })
+        let saved = Earliest { served_ms, signed: signed(), issued_ms, rests_on_hardware: on_hardware.is_some() };
+        Some(Self { epoch: epoch?.try_into().ok()?, saved })
     }
 }
 
-fn key(place: usize) -> Timestamp {
+const fn key(place: usize) -> Timestamp {
     Timestamp(FIRST_KEY - place as u64)
 }
 

@@ -133,3 +133,13 @@ fn a_false_subscription_for_tiny_symbols_lapses_although_honest_ones_go_on() {
     }
     assert_eq!(sizes, [160, 224]);
 }
+
+#[test]
+fn fast_beams_on_the_way_leave_a_relay_its_fountain() {
+    let mut chain = Chain::new(64, true);
+    for device in [&mut chain.uplink.device, &mut chain.gateway] {
+        device.node.add_link(device.now, LinkConfig { rate_bps: 64_000, ..BEAM });
+    }
+    chain.run(30, false);
+    assert_eq!(chain.lacked_after_ten_minutes(), 0);
+}

@@ -2,6 +2,7 @@
 
 mod airtime;
 mod beam_newcomers;
+mod beam_revocations;
 mod beams;
 mod bulk;
 mod capsules;
@@ -16,12 +17,15 @@ mod gateways;
 mod golden;
 mod history;
 mod jobs;
+mod jumbo_frames;
 mod junk_slices;
 mod liars;
 mod locked_reserve;
 mod memory;
 mod mere_relays;
+mod mirror_heads;
 mod missing_revocations;
+mod offers;
 mod radios;
 mod relaying;
 mod reloads;

@@ -1,4 +1,4 @@
-//! A device names an urgent version that it lacks for as long as an earlier decision is active, and no longer.
+//! A device names an urgent version that it lacks until its active release reaches or overrules it, and no longer.
 
 use driftcast_core::Version;
 use driftcast_core::node::ClassState;
@@ -106,7 +106,7 @@ fn it_outlasts_a_time_in_which_the_class_is_not_taken() {
 }
 
 #[test]
-fn it_outlasts_a_routine_release_that_leaves_it_out_until_that_is_active() {
+fn it_outlasts_a_routine_release_that_leaves_it_out_even_once_that_is_active() {
     for (rotates_first, rotates_last) in [(false, false), (false, true), (true, false)] {
         let Warned { mut unaware, mut truck, deny, .. } = warned();
         rotates_first.then(|| truck.hear_statement(&unaware.rotate(&[])));
@@ -114,6 +114,9 @@ fn it_outlasts_a_routine_release_that_leaves_it_out_until_that_is_active() {
         rotates_last.then(|| truck.hear_statement(&unaware.rotate(&[])));
         assert_missing(&mut truck, Some(&deny));
         truck = truck.holding(&unaware.whole("list", b"decided anew", false));
+        // A decision under a later root overrules the earlier keys, unless it says that they were not revoked.
+        assert_missing(&mut truck, (!rotates_first && !rotates_last).then_some(&deny));
+        truck = truck.holding(&unaware.whole("list", b"decided urgently", true));
         assert_missing(&mut truck, None);
     }
 }
@@ -204,4 +207,93 @@ fn a_class_that_a_thief_revived_or_made_up_is_not_awaited_once_the_new_keys_leav
         assert_eq!(shown, [(name("list"), ClassState::Retired, None)]);
         truck.restart();
     }
+}
+
+#[test]
+fn a_decision_of_later_keys_ends_it_only_if_they_have_revoked_its_own() {
+    for (revoked_before, is_missing) in [(1, true), (2, false)] {
+        let Warned { mut unaware, mut truck, deny, .. } = warned();
+        truck.hear_statement(&unaware.rotate(&[]));
+        let Published { release, bundle, payloads } = unaware.whole("list", b"routine", false);
+        let mut body = (*release).clone();
+        body.lineage.revoked_before = Some(revoked_before);
+        truck = truck.holding(&unaware.sign_body(body, &bundle, payloads));
+        assert_missing(&mut truck, is_missing.then_some(&deny));
+    }
+}
+
+#[test]
+fn it_counts_when_it_comes_after_a_higher_routine_release() {
+    let Warned { signer, mut unaware, deny, .. } = warned();
+    let truck = Device::new(&signer, 2, radio(1400)).holding(&unaware.whole("list", b"routine", false));
+    assert_missing(&mut truck.holding(&deny), Some(&deny));
+}
+
+#[test]
+fn either_the_record_or_its_statement_keeps_it() {
+    for loses_record in [false, true] {
+        let Warned { mut truck, deny, .. } = warned();
+        truck.pass(SECOND);
+        let key = if loses_record { Key::Heard } else { Key::of_release(&deny.release) };
+        truck.files().objects.remove(&key).unwrap();
+        truck.restart();
+        assert_missing(&mut truck, Some(&deny));
+    }
+}
+
+#[test]
+fn a_heartbeats_word_outlasts_the_next_heartbeat_and_a_root_until_the_new_keys_speak() {
+    let Warned { mut signer, mut unaware, allow, deny, .. } = warned();
+    let mut truck = Device::new(&signer, 2, radio(1400)).holding(&allow);
+    for (knows, missing) in [(false, None), (true, Some(&deny)), (false, Some(&deny))] {
+        truck.hear_statement(&if knows { &mut signer } else { &mut unaware }.heartbeat(truck.now.wall_ms));
+        truck.pass(SECOND);
+        missing.inspect(|_| assert_missing(&mut truck, missing));
+    }
+    truck.hear_statement(&unaware.rotate(&[]));
+    assert_missing(&mut truck, Some(&deny));
+    truck.hear_statement(&unaware.heartbeat(truck.now.wall_ms));
+    assert_missing(&mut truck, None);
+    assert_eq!(truck.status("list").state, ClassState::Current);
+}
+
+#[test]
+fn the_doubt_about_a_thiefs_bundle_outlasts_a_further_root_and_news_of_its_remedy() {
+    let (mut signer, mut thief) = (Signer::new(1400, 4), Signer::new(1400, 4));
+    let mut truck = Device::new(&signer, 1, radio(1400)).holding(&thief.whole("list", b"allow all", false));
+    truck.hear_statement(&signer.rotate(&[]));
+    let statements = [signer.heartbeat(truck.now.wall_ms), signer.rotate(&[])];
+    let remedy = signer.whole("list", &noise(1, 9000), false);
+    for statement in statements.iter().chain([remedy.release.statement()]) {
+        truck.hear_statement(statement);
+        truck.restart();
+        assert!(truck.status("list").note.unwrap().contains("thief"));
+    }
+    let status = truck.holding(&remedy).status("list");
+    assert_eq!((status.state, status.note), (ClassState::Current, None));
+}
+
+#[test]
+fn a_revoked_bundle_is_repaired_after_damage_but_not_brought_back_with_its_class() {
+    for is_dropped in [false, true] {
+        let Warned { mut truck, allow, .. } = warned();
+        if is_dropped {
+            truck.node.take_classes(truck.now, Some([name("maps")].into()));
+            truck.work();
+        }
+        truck.files().active.clear();
+        truck.restart();
+        assert_eq!(truck.has(&allow), !is_dropped);
+    }
+}
+
+#[test]
+fn a_full_disk_gives_up_cache_to_record_a_heartbeats_word() {
+    let mut signer = Signer::new(1400, 4);
+    let mut truck = Device::new(&signer, 1, radio(1400)).holding(&signer.whole("list", &noise(1, 9000), false));
+    let used_bytes = truck.files().used_bytes();
+    truck.files().size_bytes = Some(used_bytes);
+    let deny = signer.whole("list", &noise(2, 9000), true);
+    truck.hear_statement(&signer.heartbeat(truck.now.wall_ms));
+    assert_missing(&mut truck, Some(&deny));
 }

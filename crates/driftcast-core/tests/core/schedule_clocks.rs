@@ -1,6 +1,6 @@
 //! A scheduled release against the true time, on devices whose clocks are wrong, step or stop.
 
-use driftcast_core::node::RolloutState;
+use driftcast_core::node::{ClassState, RolloutState};
 use driftcast_core::{Boot, Timestamp, Uptime};
 
 use crate::rig::*;
@@ -184,6 +184,14 @@ fn one_heartbeat_from_an_issuer_whose_clock_has_leapt_moves_nothing() {
 }
 
 #[test]
+fn heartbeats_alone_overrule_only_a_clock_that_a_release_has_shown_to_be_slow() {
+    let paced = |lead_ms| [Hear(lead_ms), Pass(MINUTE_MS)].repeat(3);
+    let deceived = Truck::after(true, 0, &[vec![Import(0)], paced(50 * HOUR_MS)].concat());
+    assert!(deceived.lateness_ms() >= -MINUTE_MS);
+    Truck::after(true, -200 * HOUR_MS, &[vec![Import(HOUR_MS), Restart(0)], paced(0)].concat()).activates_late_by(0);
+}
+
+#[test]
 fn fast_dates_are_given_up_for_a_new_root_a_corrected_heartbeat_or_a_time_service() {
     let fast = Hear(50 * HOUR_MS);
     for remedy in [Rotate, Hear(0), Synchronise] {
@@ -200,4 +208,29 @@ fn live_heartbeats_undo_a_leap_of_the_hardware_clock() {
     truck.hardware_error_ms = 50 * HOUR_MS;
     [Reboot(0), Hear(0), Pass(MINUTE_MS), Hear(0)].into_iter().for_each(|happening| truck.undergo(happening));
     truck.activates_late_by(0);
+}
+
+#[test]
+fn a_clock_that_was_once_fast_loses_no_time_at_later_boots() {
+    Truck::after(true, HOUR_MS, &[Step(-HOUR_MS, true), Import(0), Reboot(0), Reboot(0)]).activates_late_by(0);
+}
+
+#[test]
+fn short_trips_count_towards_the_date_although_each_ends_in_a_power_cut() {
+    let trip = [vec![Pass(10_000); 60], vec![Reboot(0)]].concat();
+    Truck::after(false, 0, &[vec![Import(0)], trip.repeat(2)].concat()).activates_late_by(2 * HOUR_MS);
+}
+
+#[test]
+fn a_device_whose_schedule_a_root_has_ended_is_not_current_from_the_date_until_the_new_keys_release_comes() {
+    let mut truck = Truck::after(true, 0, &[Import(0)]);
+    truck.device.hear_statement(&truck.signer.rotate(&[]));
+    for (happening, is_due) in [(Pass(1), false), (Reboot(0), false), (Pass(100 * HOUR_MS), true), (Reboot(0), true)] {
+        truck.undergo(happening);
+        let status = truck.device.status("list");
+        assert_eq!((status.state != ClassState::Current, status.note.is_some()), (is_due, is_due), "{happening:?}");
+    }
+    truck.device.hear_statement(truck.signer.repeat(truck.general.as_ref().unwrap()).release.statement());
+    truck.undergo(Synchronise);
+    assert_eq!(truck.device.status("list").note, None);
 }

@@ -125,6 +125,11 @@ impl Delivery {
         self.offset_of(self.checkpoint.position).unwrap_or_default()
     }
 
+    /// Whether the log began lately, with an urgent release. [`Self::recent_bytes`] then exceeds all that there is.
+    pub fn has_urgent_checkpoint(&self) -> bool {
+        self.recent_bytes > Some(self.log_len() + self.checkpoint.payload.len)
+    }
+
     /// The payloads that a device with no earlier version needs.
     pub fn whole(&self) -> impl Iterator<Item = &PayloadSpec> {
         let checkpoint = (!self.opens_with_checkpoint).then_some(&self.checkpoint.payload);

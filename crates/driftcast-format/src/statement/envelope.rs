@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use ed25519_dalek::Signature;
+use serde::de::{self, Deserializer, SeqAccess, Visitor};
 use serde::{Deserialize, Serialize};
 
 use super::{FleetId, PublicKey, SecretKey, StatementError, key, require};
@@ -83,7 +84,7 @@ impl<'a> Head<'a> {
 
     /// Whether the two differ at most in their stamps.
     pub fn is_like(&self, other: &Head<'_>) -> bool {
-        self.bytes[NONCE_BYTES..] == other.bytes[NONCE_BYTES..]
+        unstamped(self.bytes) == unstamped(other.bytes)
     }
 
     /// If the stamp has the difficulty asked for, a hash that tells this head from every other.
@@ -93,14 +94,15 @@ impl<'a> Head<'a> {
 
     /// The hash that the stamp's difficulty is judged by. It depends on [`Self::bytes`] alone.
     pub fn work(&self) -> [u8; 32] {
-        work(&hash::sha256(&self.bytes[NONCE_BYTES..]), self.nonce())
+        work(&hash::sha256(unstamped(self.bytes)), self.nonce())
     }
 
     pub(super) fn nonce(&self) -> [u8; NONCE_BYTES] {
         std::array::from_fn(|i| self.bytes[i])
     }
 
-    pub(super) fn signature(&self) -> &'a [u8] {
+    /// Unlike the stamp, it is the same in every copy of a statement.
+    pub fn signature(&self) -> &'a [u8] {
         &self.bytes[NONCE_BYTES + 2..HEAD_FIXED_BYTES]
     }
 
@@ -110,6 +112,10 @@ impl<'a> Head<'a> {
         let signature = Signature::from_slice(signature).map_err(|_| StatementError::Malformed)?;
         key.verify(&signed_message(fleet, tag_and_signer, rest), &signature)
     }
+}
+
+fn unstamped(head: &[u8]) -> &[u8] {
+    &head[NONCE_BYTES..]
 }
 
 fn signed_message(fleet: FleetId, tag_and_signer: &[u8], rest: &[u8]) -> Vec<u8> {
@@ -181,10 +187,19 @@ impl Assembly {
 }
 
 /// A head and all of its pieces. Neither stamp nor signature has been checked.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "Vec<Bytes>", into = "Vec<Bytes>")]
+///
+/// Two statements are equal if the same bytes were signed. The stamp does not count, since anyone can make another.
+#[derive(Clone, Debug, Eq, Serialize)]
+#[serde(into = "Vec<Bytes>")]
 pub struct Statement {
     pieces: Vec<Bytes>,
+}
+
+impl PartialEq for Statement {
+    /// The head has the hash of the other pieces.
+    fn eq(&self, other: &Self) -> bool {
+        unstamped(&self.pieces[0]) == unstamped(&other.pieces[0])
+    }
 }
 
 impl Statement {
@@ -225,6 +240,34 @@ impl TryFrom<Vec<Bytes>> for Statement {
             Assembly::offer(std::slice::from_mut(&mut assembly), piece).ok_or(StatementError::Malformed)?;
         }
         assembly.finish().ok_or(StatementError::Malformed)
+    }
+}
+
+impl<'de> Deserialize<'de> for Statement {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_seq(BoundedPieces)?.try_into().map_err(de::Error::custom)
+    }
+}
+
+/// Reads no more pieces than a statement can have, since an empty one takes 32 times as much memory as file.
+struct BoundedPieces;
+
+impl<'de> Visitor<'de> for BoundedPieces {
+    type Value = Vec<Bytes>;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "at most {MAX_STATEMENT_BYTES} pieces")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut unread: A) -> Result<Vec<Bytes>, A::Error> {
+        let mut pieces = Vec::new();
+        while let Some(piece) = unread.next_element()? {
+            pieces.push(piece);
+            if pieces.len() > MAX_STATEMENT_BYTES {
+                return Err(de::Error::invalid_length(pieces.len(), &self));
+            }
+        }
+        Ok(pieces)
     }
 }
 

@@ -9,8 +9,9 @@ use super::{
 };
 use crate::{ClassId, ClassName, MAX_CLASSES, Timestamp, Version, encoding};
 
-/// The id of a heartbeat's only field, which is optional.
+/// The ids of a heartbeat's fields, which are optional.
 const SHARED: u32 = 2;
+const URGENT: u32 = 4;
 
 /// What a heartbeat says.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,6 +31,8 @@ pub struct Listing {
     pub class: ClassId,
     /// Its newest version.
     pub version: Version,
+    /// That release's urgent version. It is [`Version::NONE`] if there is none, or the signer does not say.
+    pub urgent: Version,
     /// The start of the bundle's SHA-256. Only format 1 has none.
     content: Option<[u8; 8]>,
 }
@@ -42,18 +45,33 @@ type Signed = (ClassId, i64, [u8; 8]);
 impl Listing {
     /// Calls this release its class's newest.
     pub fn of(release: &ReleaseBody) -> Self {
-        Self { class: release.class.id(), version: release.version, content: release.sha256.first_chunk().copied() }
+        Self {
+            class: release.class.id(),
+            version: release.version,
+            urgent: release.urgent,
+            content: release.sha256.first_chunk().copied(),
+        }
     }
 
     /// Says that a version exists, when the issuer no longer has its release. It confirms no bundle.
     pub fn announcing(class: ClassId, version: Version) -> Self {
-        Self { class, version, content: Some(NO_CONTENT) }
+        Self { class, version, urgent: Version::NONE, content: Some(NO_CONTENT) }
     }
 
     /// Says that a delegated class has reached this release, and may be further on. It has an id that is no class's, so
     /// that no program takes it for the newest version.
     pub fn at_least(release: &ReleaseBody) -> Self {
-        Self::announcing(bound_id(&release.class), release.version)
+        Self { urgent: release.urgent, ..Self::reaching(&release.class, release.version) }
+    }
+
+    /// As [`Self::at_least`], for a bare version. A delegate says by this that it has itself signed nothing higher.
+    pub fn reaching(class: &ClassName, version: Version) -> Self {
+        Self::announcing(bound_id(class), version)
+    }
+
+    /// Whether it calls some bundle the newest, and does not only say that a version exists.
+    pub fn confirms(&self) -> bool {
+        self.content != Some(NO_CONTENT)
     }
 
     /// Whether it names this release's version and its bundle.
@@ -63,7 +81,7 @@ impl Listing {
 
     /// Whether it gives this release's version to another bundle.
     pub fn disputes(&self, release: &ReleaseBody) -> bool {
-        self.version == release.version && self.content != Some(NO_CONTENT) && !self.names(release)
+        self.version == release.version && self.confirms() && !self.names(release)
     }
 }
 
@@ -74,7 +92,12 @@ fn bound_id(class: &ClassName) -> ClassId {
 impl HeartbeatBody {
     /// The version that [`Listing::at_least`] gives a class, or [`Version::NONE`].
     pub fn least_of(&self, class: &ClassName) -> Version {
-        self.version_of(bound_id(class)).unwrap_or_default()
+        self.least_listing(class).map_or(Version::NONE, |listing| listing.version)
+    }
+
+    /// What [`Listing::at_least`] says of a class, if anything.
+    pub fn least_listing(&self, class: &ClassName) -> Option<&Listing> {
+        self.listing(bound_id(class))
     }
 
     /// What it says of a class, if anything.
@@ -89,21 +112,36 @@ impl HeartbeatBody {
 
     /// The body in the newest format.
     pub fn to_bytes(&self) -> Vec<u8> {
+        self.with_fields(Fields::default())
+    }
+
+    fn with_fields(&self, mut fields: Fields) -> Vec<u8> {
         let signed = |listing: &Listing| -> Signed {
             (listing.class, self.counter.0.wrapping_sub(listing.version.0) as i64, listing.content.unwrap_or_default())
         };
-        encoding::encode(&(self.counter, self.time, self.newest.iter().map(signed).collect::<Vec<_>>()))
+        let mut bytes =
+            encoding::encode(&(self.counter, self.time, self.newest.iter().map(signed).collect::<Vec<_>>()));
+        let distance = |listing: &Listing| match listing.urgent {
+            Version::NONE => 0,
+            urgent => listing.version.0.saturating_sub(urgent.0) + 1,
+        };
+        let told = self.newest.iter().rposition(|listing| listing.urgent != Version::NONE);
+        fields.put(URGENT, told.map(|last| self.newest[..=last].iter().map(distance).collect::<Vec<_>>()));
+        fields.write(&mut bytes);
+        bytes
     }
 
     fn take(format: u8, bytes: &mut &[u8]) -> Option<Self> {
         let (counter, time): (Version, Timestamp) = encoding::take(bytes)?;
         let newest = if format == 1 {
-            let listing = |(class, version)| Listing { class, version, content: None };
+            let listing = |(class, version)| Listing { content: None, ..Listing::announcing(class, version) };
             encoding::take::<Vec<_>>(bytes)?.into_iter().map(listing).collect()
         } else {
             let version = |back: i64| Version(counter.0.wrapping_sub(back as u64));
-            let listing =
-                |(class, back, content): Signed| Listing { class, version: version(back), content: Some(content) };
+            let listing = |(class, back, content): Signed| Listing {
+                content: Some(content),
+                ..Listing::announcing(class, version(back))
+            };
             encoding::take::<Vec<_>>(bytes)?.into_iter().map(listing).collect()
         };
         Some(Self { counter, time, newest })
@@ -143,9 +181,9 @@ impl Unstamped {
         mtu: usize,
     ) -> Result<Self, StatementError> {
         body.validate()?;
-        let (mut bytes, mut fields) = (body.to_bytes(), Fields::default());
+        let mut fields = Fields::default();
         fields.put(SHARED, is_shared.then_some(()));
-        fields.write(&mut bytes);
+        let bytes = body.with_fields(fields);
         let index = (trust.root().heartbeat_key == key.public()).then_some(0);
         Self::sign(Kind::Heartbeat, &bytes, trust.signer(key, index, body.counter)?, mtu)
     }
@@ -174,9 +212,13 @@ impl Heartbeat {
     pub fn open(statement: &Statement) -> Result<Self, StatementError> {
         let (format, bytes) = (statement.head().format, statement.body());
         let mut rest = &bytes[..];
-        let body = HeartbeatBody::take(format, &mut rest).ok_or(StatementError::Malformed)?;
+        let mut body = HeartbeatBody::take(format, &mut rest).ok_or(StatementError::Malformed)?;
         let mut fields = Fields::read(format, rest)?;
         let is_shared = fields.take::<()>(SHARED)?.is_some();
+        let distances = fields.take::<Vec<u64>>(URGENT)?.unwrap_or_default();
+        for (listing, distance) in body.newest.iter_mut().zip(distances).filter(|(_, distance)| *distance > 0) {
+            listing.urgent = Version(listing.version.0.saturating_sub(distance - 1));
+        }
         fields.refuse_critical()?;
         body.validate()?;
         Ok(Self(Arc::new((body, statement.clone(), is_shared))))

@@ -16,6 +16,8 @@ const POSTDATED: u32 = 10;
 const URGENT_ISSUED: u32 = 12;
 const AWARENESS: u32 = 14;
 const ATTESTED: u32 = 64;
+const NONE_YET: u32 = 68;
+const SUPERSEDED: u32 = 72;
 
 /// All that a device compares when it chooses between two releases. `C` tells one bundle from another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -161,6 +163,13 @@ pub struct Lineage {
     /// the statement keeps this.
     #[serde(skip)]
     pub is_attested: bool,
+    /// It is a retirement only because the class has never had a bundle for everyone: a first rollout's general release,
+    /// or its halt. Only the statement keeps this.
+    #[serde(skip)]
+    pub is_none_yet: bool,
+    /// It was signed again only as a shortcut, together with a later decision. Only the statement keeps this.
+    #[serde(skip)]
+    pub is_superseded: bool,
 }
 
 impl Lineage {
@@ -189,6 +198,8 @@ impl Lineage {
         fields.put(AWARENESS, self.awareness.as_ref().map(vector));
         fields.put(URGENT_ISSUED, self.urgent_issued.map(|issued| decision.counter().wrapping_sub(issued.0)));
         fields.put(ATTESTED, self.is_attested.then_some(()));
+        fields.put(NONE_YET, self.is_none_yet.then_some(()));
+        fields.put(SUPERSEDED, self.is_superseded.then_some(()));
     }
 
     pub(super) fn read(decision: Version, fields: &mut Fields) -> Result<Self, StatementError> {
@@ -207,6 +218,19 @@ impl Lineage {
         let (restates, awareness) = (fields.take(RESTATES)?, fields.take(AWARENESS)?.map(vector));
         let urgent_issued = fields.take(URGENT_ISSUED)?.map(|back| Timestamp(decision.counter().wrapping_sub(back)));
         let is_attested = fields.take::<()>(ATTESTED)?.is_some();
-        Ok(Self { replaces, restates, blind_spots, revoked_before, postdated, awareness, urgent_issued, is_attested })
+        let is_none_yet = fields.take::<()>(NONE_YET)?.is_some();
+        let is_superseded = fields.take::<()>(SUPERSEDED)?.is_some();
+        Ok(Self {
+            replaces,
+            restates,
+            blind_spots,
+            revoked_before,
+            postdated,
+            awareness,
+            urgent_issued,
+            is_attested,
+            is_none_yet,
+            is_superseded,
+        })
     }
 }

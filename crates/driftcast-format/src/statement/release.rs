@@ -89,11 +89,26 @@ impl ReleaseBody {
         self.repeats.unwrap_or(self.version)
     }
 
-    /// Whether a device that has had `floor` may move to this release, by [`Place::may_follow`]. A later root is no leave
-    /// to go back in the urgent version, if the signer says that it has not revoked the floor's key.
+    /// Whether the operator made this decision urgently, however often it has been signed since.
+    pub fn is_urgent_decision(&self) -> bool {
+        self.place().urgent() == self.place().id().version
+    }
+
+    /// Whether a device that has had `floor` may move to this release, by [`Place::may_follow`] and [`Self::keeps_urgent`].
     pub fn may_follow(&self, floor: &Self) -> bool {
-        let is_unrevoked = self.lineage.revoked_before.is_some_and(|epoch| floor.version.epoch() >= epoch);
-        self.place().may_follow(&floor.place()) && (self.urgent >= floor.urgent || !is_unrevoked)
+        self.place().may_follow(&floor.place()) && self.keeps_urgent(floor.version.epoch(), floor.urgent)
+    }
+
+    /// Whether it reaches an `urgent` version that the keys of `epoch` named, or overrules it under a later root. That root
+    /// is no leave to go back, if the signer says that it has not revoked those keys.
+    pub fn keeps_urgent(&self, epoch: u32, urgent: Version) -> bool {
+        let is_unrevoked = self.lineage.revoked_before.is_some_and(|before| epoch >= before);
+        self.urgent >= urgent || (self.decision().epoch() > epoch && !is_unrevoked)
+    }
+
+    /// Whether its signer says that the keys of `epoch` were revoked.
+    pub fn has_revoked(&self, epoch: u32) -> bool {
+        self.lineage.revoked_before.is_some_and(|before| epoch < before.min(self.version.epoch()))
     }
 
     /// Whether `lower` is or includes an urgent decision of which this release's signer cannot have known.
@@ -106,7 +121,7 @@ impl ReleaseBody {
     pub fn overlooks_version(&self, version: Version, urgent: Version) -> bool {
         let goes_back_across_roots = version.epoch() < self.decision().epoch() && urgent > self.urgent;
         version < self.version
-            && self.lineage.revoked_before.is_none_or(|epoch| version.epoch() >= epoch.min(self.version.epoch()))
+            && !self.has_revoked(version.epoch())
             && (goes_back_across_roots || self.place().overlooks(urgent))
     }
 
@@ -177,11 +192,7 @@ impl ReleaseBody {
         require(self.len <= MAX_BUNDLE_BYTES, "the bundle is over the limit of 100 MB")?;
         require(!self.retires || self.len == 0, "a release that retires its class has a bundle")?;
         if let Some(rollout) = &self.rollout {
-            let place = self.place();
-            require(
-                place.urgent() != place.id().version,
-                "an urgent release is for everyone, and has no stage or date",
-            )?;
+            require(!self.is_urgent_decision(), "an urgent release is for everyone, and has no stage or date")?;
             let has_room = |version: Version| version.counter() <= Version::MAX_COUNTER - STAGED_STEP;
             require(
                 has_room(self.version) && has_room(self.decision()),
@@ -222,6 +233,13 @@ struct Signed {
 }
 
 impl Release {
+    /// Whether a device whose floor is `bound` may activate this release. No later decision names a staged release, so
+    /// whatever rules out its general release rules it out too.
+    pub fn follows(&self, bound: &ReleaseBody) -> bool {
+        self.may_follow(bound)
+            && (!self.is_staged() || self.general_body().may_follow(bound) || bound.place().id() == self.place().id())
+    }
+
     /// `statement`'s head must have passed [`Trust::check_head`].
     #[doc(hidden)]
     pub fn open(trust: &Trust, statement: &Statement) -> Result<Self, StatementError> {

@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Head, Heartbeat, Holder, Kind, Release, ReleaseKey, RootBody, RootDraft, SecretKey, Signer, Statement,
+    Head, Heartbeat, Holder, Kind, PublicKey, Release, ReleaseKey, RootBody, RootDraft, SecretKey, Signer, Statement,
     StatementError,
 };
 use crate::Version;
@@ -21,11 +21,20 @@ impl fmt::Display for FleetId {
 }
 
 /// Every root of a fleet from the first on, each checked against the one before.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Eq)]
 pub struct Trust {
     fleet: FleetId,
     bodies: Vec<RootBody>,
     statements: Vec<Statement>,
+    /// The releases of the trust file that it was [made from](super::TrustFile::into_trust).
+    pub(super) listed: Vec<Release>,
+}
+
+impl PartialEq for Trust {
+    /// Only the roots count.
+    fn eq(&self, other: &Self) -> bool {
+        self.statements == other.statements
+    }
 }
 
 impl Trust {
@@ -33,7 +42,12 @@ impl Trust {
     pub fn genesis(statement: Statement) -> Result<Self, StatementError> {
         let draft = RootDraft::open(&statement)?;
         draft.check(None)?;
-        let trust = Self { fleet: draft.fleet(None), bodies: vec![draft.body], statements: vec![statement] };
+        let trust = Self {
+            fleet: draft.fleet(None),
+            bodies: vec![draft.body],
+            statements: vec![statement],
+            listed: Vec::new(),
+        };
         trust.check_head(&trust.statements[0].head())?;
         Ok(trust)
     }
@@ -108,7 +122,7 @@ impl Trust {
         let shared = (epoch as usize).checked_sub(1).filter(|shared| (1..self.bodies.len()).contains(shared));
         let shared = shared.ok_or(StatementError::UnknownEpoch(epoch))?;
         let (bodies, statements) = (self.bodies[..shared].into(), self.statements[..shared].into());
-        let mut branch = Self { fleet: self.fleet, bodies, statements };
+        let mut branch = Self { fleet: self.fleet, bodies, statements, listed: Vec::new() };
         branch.extend(twin.clone())?;
         let rejoins =
             || self.statements.get(shared + 1).is_some_and(|next| branch.clone().extend(next.clone()).is_ok());
@@ -149,11 +163,22 @@ impl Trust {
 
     /// [`Self::has_lost_panels`], for a root that is only proposed.
     pub fn loses_panels_by(&self, root: &RootBody) -> bool {
-        root.release_keys.iter().any(|it| it.is_delegated() && matches!(self.first_holder(it), Holder::Panel(_)))
+        root.release_keys.iter().any(|it| self.is_lost_panel(it))
+    }
+
+    /// The key of the panel that has `class`, if `root` lists that as a delegate's. No other key counts for the class,
+    /// since nobody asked to end the panel.
+    pub fn lost_panel_of(&self, root: &RootBody, class: &str) -> Option<PublicKey> {
+        root.release_keys.iter().find(|it| it.allows_name(class) && self.is_lost_panel(it)).map(|it| it.key)
+    }
+
+    fn is_lost_panel(&self, listed: &ReleaseKey) -> bool {
+        listed.is_delegated() && matches!(self.first_holder(listed), Holder::Panel(_))
     }
 
     /// Whether a release still counts under the newest root. One of an older epoch does if every later root lists its
     /// key for its class and asks for no harder stamp. So a rotation does not silence a delegate that it keeps.
+    /// In a class with a [lost panel](Self::lost_panel_of), only that panel's releases count.
     pub fn upholds(&self, release: &Release) -> bool {
         self.upholds_signer(release.version.epoch(), release.statement().head().signer, release.class.as_str())
     }
@@ -162,6 +187,9 @@ impl Trust {
     pub fn upholds_signer(&self, epoch: u32, signer: u8, class: &str) -> bool {
         let Some([own, later @ ..]) = self.bodies.get((epoch as usize).wrapping_sub(1)..) else { return false };
         let key = own.release_keys.get(usize::from(signer)).map(|listed| listed.key);
+        if self.lost_panel_of(own, class).is_some_and(|panel| Some(panel) != key) {
+            return false;
+        }
         later.iter().rev().all(|root| {
             let mut keys = root.release_keys.iter();
             root.stamp_bits <= own.stamp_bits && keys.any(|listed| Some(listed.key) == key && listed.allows_name(class))

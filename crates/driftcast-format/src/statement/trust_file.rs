@@ -47,6 +47,18 @@ struct Json {
 }
 
 impl TrustFile {
+    /// The releases whose keys are later than those of the version that a device has `had` of their class. The file's
+    /// roots end the device's own releases, with any rollout, so it must take these with them.
+    pub fn renewals(&self, had: impl Fn(&Release) -> Option<crate::Version>) -> impl Iterator<Item = &Release> {
+        self.newest.iter().filter(move |release| had(release).is_some_and(|had| had.epoch() < release.version.epoch()))
+    }
+
+    /// The roots, with the releases kept inside them. A device that is enrolled or opened with these takes nothing older.
+    pub fn into_trust(mut self) -> Trust {
+        self.trust.listed = self.newest;
+        self.trust
+    }
+
     /// The file's text.
     pub fn to_json(&self) -> String {
         let in_hex = |statement: &Statement| hex::encode(statement.to_bytes());
@@ -85,15 +97,15 @@ impl TrustFile {
 }
 
 impl From<Trust> for TrustFile {
-    fn from(trust: Trust) -> Self {
-        Self { trust, newest: Vec::new(), revocations: BTreeSet::new() }
+    fn from(mut trust: Trust) -> Self {
+        Self { newest: std::mem::take(&mut trust.listed), trust, revocations: BTreeSet::new() }
     }
 }
 
 impl Trust {
     /// A trust file that lists no release.
     pub fn to_json(&self) -> String {
-        TrustFile::from(self.clone()).to_json()
+        TrustFile { newest: Vec::new(), ..self.clone().into() }.to_json()
     }
 
     /// The roots of a trust file.

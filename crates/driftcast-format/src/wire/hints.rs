@@ -38,6 +38,9 @@ pub struct Advert {
     /// It follows `rejected`, or is left out if the sender is in no stage.
     #[serde(skip)]
     pub stages: Stages,
+    /// On a wire, the classes whose shortcut the sender would hold for others. It follows `stages`, or is left out if empty.
+    #[serde(skip)]
+    pub sought: ClassFilter,
 }
 
 /// What a device in a rollout's audience has done with the staged release.

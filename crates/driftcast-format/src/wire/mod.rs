@@ -35,6 +35,10 @@ const RESERVED: u8 = 0xf0;
 
 /// How many labels there are for senders to choose from.
 pub const LABELS: u8 = 64;
+/// The most parts in one frame. A reader stops there, which bounds the hashing that a frame can cause.
+pub const MAX_PARTS: usize = 24;
+/// A wire's report leaves this much of its frame free, so that the transport can show who sent it.
+pub const SEAL_BYTES: usize = 4;
 /// The most symbols in one part.
 pub const MAX_RUN: u32 = 255;
 
@@ -106,6 +110,7 @@ impl<'a> Part<'a> {
                             awaited,
                             rejected: encoding::take(&mut body).unwrap_or(0),
                             stages: encoding::take(&mut body).unwrap_or_default(),
+                            sought: encoding::take(&mut body).unwrap_or_default(),
                             ..advert
                         })
                     }),
@@ -162,6 +167,9 @@ impl Advert {
     /// Appends the part to a frame.
     pub fn write(&self, out: &mut Vec<u8>) {
         match (self.crowd, self.awaited) {
+            (crowd, awaited) if self.sought != ClassFilter::NONE => {
+                write_part(out, ADVERT, &(self, crowd, awaited, self.rejected, self.stages, self.sought))
+            }
             (crowd, awaited) if self.stages != Stages::default() => {
                 write_part(out, ADVERT, &(self, crowd, awaited, self.rejected, self.stages))
             }
@@ -214,6 +222,16 @@ pub fn write_piece(out: &mut Vec<u8>, is_head: bool, piece: &[u8]) {
     encoding::append_bytes(out, piece);
 }
 
+/// Whether a link carries `frame`, and a reader takes all of it.
+pub fn fits(frame: &[u8], mtu: usize) -> bool {
+    can_join(frame, &[], mtu)
+}
+
+/// Whether `frame` still [fits] with the parts of `more` after its own.
+pub fn can_join(frame: &[u8], more: &[u8], mtu: usize) -> bool {
+    frame.len() + more.len() <= mtu && parts(frame).chain(parts(more)).count() <= MAX_PARTS
+}
+
 /// A statement in as few frames of at most `mtu` bytes as hold it. `None` if a piece is too large for any.
 pub fn statement_frames(statement: &Statement, mtu: usize) -> Option<Vec<Vec<u8>>> {
     let mut frames: Vec<Vec<u8>> = Vec::new();
@@ -222,7 +240,7 @@ pub fn statement_frames(statement: &Statement, mtu: usize) -> Option<Vec<Vec<u8>
         write_piece(&mut part, place == 0, piece);
         match frames.last_mut() {
             _ if part.len() > mtu => return None,
-            Some(frame) if frame.len() + part.len() <= mtu => frame.extend(part),
+            Some(frame) if can_join(frame, &part, mtu) => frame.extend(part),
             _ => frames.push(part),
         }
     }
@@ -280,7 +298,15 @@ mod tests {
         write_part(
             &mut frame,
             ADVERT,
-            &(&advert, advert.crowd, advert.awaited, advert.rejected, advert.stages, "a field of a later format"),
+            &(
+                &advert,
+                advert.crowd,
+                advert.awaited,
+                advert.rejected,
+                advert.stages,
+                advert.sought,
+                "a field of a later format",
+            ),
         );
         frame.extend([PADDING; 9]);
         let found: Vec<_> = parts(&frame).collect();

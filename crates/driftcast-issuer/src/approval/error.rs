@@ -42,6 +42,12 @@ pub enum ApprovalError {
          that unseen. Only if that version was given up, pass --abandon {0}"
     )]
     SkipsUrgent(Version),
+    #[error(
+        "you signed the urgent versions {} of this class, and this proposal starts from before them, so it could undo \
+         them unseen. Only if every one was given up, pass them to --abandon",
+        Vec::from_iter(.0.iter().map(Version::to_string)).join(",")
+    )]
+    SkipsSeveralUrgent(Vec<Version>),
     #[error("it has enough approvers, and waits for {}. If they cannot finish, pass --restart", .0.join(", "))]
     Full(Vec<String>),
     #[error("it came back with your approval from another run of this command; run the command again")]

@@ -13,6 +13,7 @@
 mod armour;
 mod diary;
 mod error;
+mod file_lock;
 mod panel_draft;
 mod proposal;
 mod share;
@@ -20,10 +21,11 @@ mod vote;
 
 pub use diary::Diary;
 pub use error::ApprovalError;
+pub use file_lock::lock_file;
 pub use panel_draft::{MAX_PANEL_FILE_BYTES, PanelDraft};
 pub use proposal::{Approved, MAX_PROPOSAL_FILE_BYTES, Present, ReleaseProposal};
 pub(crate) use proposal::{Payload, Terms};
 pub use share::Share;
-pub use vote::{Progress, Vote};
+pub use vote::{Progress, SignedParts, Vote};
 
 type Result<T> = std::result::Result<T, ApprovalError>;

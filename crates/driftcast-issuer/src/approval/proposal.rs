@@ -138,14 +138,19 @@ impl ReleaseProposal {
         require(head.len() <= MAX_TERMS_BYTES, "it has over 8 MB besides its payloads")?;
         let (terms, tally): (Terms, Tally) = decode(head)?;
         let proposal = Self { tally, ..Self::new(terms, payloads.into_iter().flatten().collect())? };
-        let Self { release, tally, .. } = &proposal;
-        require(tally.parts.len() <= release.panel().threshold.into(), "it has more approvals than it needs")?;
-        for (place, Part { approval, .. }) in &tally.parts {
-            let is_right = approval.place == *place && release.check(proposal.note(), approval).is_ok();
+        proposal.check_parts(&proposal.tally)?;
+        let is_sound = proposal.tally.signature.is_none() || proposal.approved().is_ok();
+        require(is_sound, "the panel's signature on it is wrong")?;
+        Ok(proposal)
+    }
+
+    pub(super) fn check_parts(&self, Tally { parts, .. }: &Tally) -> Result<()> {
+        require(parts.len() <= self.release.panel().threshold.into(), "it has more approvals than it needs")?;
+        for (place, Part { approval, .. }) in parts {
+            let is_right = approval.place == *place && self.release.check(self.note(), approval).is_ok();
             require(is_right, "an approval in it is of another release, or of another note")?;
         }
-        require(tally.signature.is_none() || proposal.approved().is_ok(), "the panel's signature on it is wrong")?;
-        Ok(proposal)
+        Ok(())
     }
 
     /// The file's text.
@@ -170,7 +175,7 @@ impl ReleaseProposal {
         &self.bundle
     }
 
-    /// What the log will call it.
+    /// What the file calls it. Nobody signs this, so the issuer checks it before the log repeats it.
     pub fn kind(&self) -> LineKind {
         if self.terms.is_rollback { LineKind::Rollback } else { LineKind::Publication }
     }
@@ -188,6 +193,11 @@ impl ReleaseProposal {
     /// Whether devices would treat it as a revocation, which may replace any other.
     pub fn is_urgent(&self) -> bool {
         self.release.urgent > self.present().map_or(Version::NONE, |present| present.release.urgent)
+    }
+
+    /// Whether the release itself says that its issuer may have forgotten a decision, as after a restore.
+    pub fn is_blind(&self) -> bool {
+        self.release.lineage.blind_spots.iter().any(|spot| spot.before == self.release.version)
     }
 
     /// The decisions that it replaces besides the [present](Self::present) one, as after a conflict.

@@ -48,7 +48,7 @@ impl Share {
 }
 
 /// One person may sit on several panels, as while a new one replaces the old.
-fn path(key_file: &Path, panel: PublicKey) -> PathBuf {
+pub(super) fn path(key_file: &Path, panel: PublicKey) -> PathBuf {
     key_file.with_added_extension(format!("{}.share", hex::encode(&panel.0[..8])))
 }
 

@@ -5,11 +5,11 @@
 
 use std::collections::BTreeMap;
 
-use frost_ed25519::round1::{self, SigningNonces};
-use frost_ed25519::{SigningPackage, round2};
+use frost_ed25519::round1::{self, SigningCommitments, SigningNonces};
+use frost_ed25519::{Identifier, SigningPackage, round2};
 use zeroize::Zeroizing;
 
-use super::proposal::{Part, ReleaseProposal};
+use super::proposal::{Part, ReleaseProposal, Tally};
 use super::share::{self, Share, identifier};
 use super::{ApprovalError, Result};
 use crate::Entropy;
@@ -23,6 +23,11 @@ pub struct Vote {
     message: Vec<u8>,
     part: Part,
 }
+
+/// The approvals in a proposal, as an approver left them on signing. They hold no secret, so they can be kept, and put
+/// back if another copy overwrites the file.
+#[derive(Clone, Debug)]
+pub struct SignedParts(pub(super) Tally);
 
 /// How a vote stands in one copy of its proposal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,17 +75,51 @@ impl Vote {
     }
 
     /// Adds this approver's part of the signature. The last to do so joins the parts.
-    pub fn sign(self, proposal: &mut ReleaseProposal) -> Result<()> {
+    pub fn sign(self, proposal: &mut ReleaseProposal) -> Result<SignedParts> {
         self.enter(proposal)?;
-        let parts = &mut proposal.tally.parts;
-        let commitments = parts.iter().map(|(place, part)| (identifier(*place), part.commitments)).collect();
-        let package = SigningPackage::new(commitments, &self.message);
+        let tally = &mut proposal.tally;
+        let package = SigningPackage::new(commitments(tally), &self.message);
         let signature = Some(round2::sign(&package, &self.nonces, &self.share.secret)?);
-        parts.insert(self.part.approval.place, Part { signature, ..self.part });
-        let signed = parts.iter().map(|(place, part)| Some((identifier(*place), part.signature?)));
-        if let Some(all) = signed.collect::<Option<BTreeMap<_, _>>>() {
-            proposal.tally.signature = Some(frost_ed25519::aggregate(&package, &all, &self.share.public)?.serialize()?);
-        }
-        Ok(())
+        tally.parts.insert(self.part.approval.place, Part { signature, ..self.part });
+        join_if_complete(tally, &self.message, &self.share)?;
+        Ok(SignedParts(tally.clone()))
     }
+}
+
+impl SignedParts {
+    /// Whether they are of use to this copy. A whole signature fits any, and a part only the commitments it was made for.
+    pub fn fit(&self, proposal: &ReleaseProposal) -> bool {
+        proposal.check_parts(&self.0).is_ok()
+            && (self.0.signature.is_some() || commitments(&self.0) == commitments(&proposal.tally))
+    }
+
+    /// Adds those that fit and that the copy lacks, and returns whether there were any. It signs nothing.
+    pub fn put_back(&self, proposal: &mut ReleaseProposal, share: &Share) -> Result<bool> {
+        if proposal.approved().is_ok() || !self.fit(proposal) {
+            return Ok(false);
+        }
+        if self.0.signature.is_some() {
+            proposal.tally = self.0.clone();
+            return proposal.approved().map(|_| true);
+        }
+        let (awaited, message) = (proposal.awaited(), proposal.release().message());
+        for (part, kept) in proposal.tally.parts.values_mut().zip(self.0.parts.values()) {
+            part.signature = part.signature.or(kept.signature);
+        }
+        join_if_complete(&mut proposal.tally, &message, share)?;
+        Ok(proposal.approved().is_ok() || proposal.awaited() != awaited)
+    }
+}
+
+fn commitments(tally: &Tally) -> BTreeMap<Identifier, SigningCommitments> {
+    tally.parts.iter().map(|(place, part)| (identifier(*place), part.commitments)).collect()
+}
+
+fn join_if_complete(tally: &mut Tally, message: &[u8], share: &Share) -> Result<()> {
+    let signed = tally.parts.iter().map(|(place, part)| Some((identifier(*place), part.signature?)));
+    if let Some(all) = signed.collect::<Option<BTreeMap<_, _>>>() {
+        let package = SigningPackage::new(commitments(tally), message);
+        tally.signature = Some(frost_ed25519::aggregate(&package, &all, &share.public)?.serialize()?);
+    }
+    Ok(())
 }

@@ -163,7 +163,7 @@ impl<'a> Evidence<'a> {
 
     /// A heartbeat lists the classes that its device does not carry too.
     pub fn hear_heartbeat(&mut self, heartbeat: &HeartbeatBody) {
-        let confirmed = heartbeat.newest.iter().filter(|it| **it != Listing::announcing(it.class, it.version));
+        let confirmed = heartbeat.newest.iter().filter(|it| it.confirms());
         let revoked = (heartbeat.counter.epoch() < self.revoked_at.epoch()).then_some(REVOKED);
         for &Listing { class, version, .. } in confirmed {
             if self.is_issuers() && self.lines_of(class, version).next().is_none() {

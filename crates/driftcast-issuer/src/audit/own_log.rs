@@ -14,7 +14,7 @@ use crate::replica::attester::Attester;
 use crate::replica::ledger::Ledger;
 use crate::replica::line::{self, Line};
 use crate::replica::machine::Machine;
-use crate::replica::signing;
+use crate::replica::{hearing, signing};
 use crate::{IssuerError, Result};
 
 /// One line acknowledges no more than this, since it stays in the catalog for long.
@@ -29,13 +29,19 @@ pub struct OwnLog {
     pub lost_pages: usize,
     /// Why one of those could not be read, if it may still exist.
     pub failure: Option<IssuerError>,
+    /// Whether some page may be in a shared store that could not be asked for it.
+    pub has_pages_out_of_reach: bool,
+    /// Whether it is a delegate's own, and has no line yet. An audit could not tell that from an issuer's emptied log.
+    pub is_unbegun: bool,
     trail: Trail,
 }
 
 impl OwnLog {
-    /// The faults that nobody has acknowledged, and that no lost page can explain.
+    /// The faults that nobody has acknowledged, less the missing lines while a page is out of reach.
+    ///
+    /// A page that is gone, or unreadable on this disk, excuses nothing: whoever can remove a line can cause that too.
     pub fn alarms(&self) -> impl Iterator<Item = &Fault> {
-        let is_explained = |fault: &Fault| self.lost_pages > 0 && fault.kind == FaultKind::Missing;
+        let is_explained = |fault: &Fault| self.has_pages_out_of_reach && fault.kind == FaultKind::Missing;
         self.audit.faults.iter().filter(move |fault| !fault.is_acknowledged && !is_explained(fault))
     }
 
@@ -67,6 +73,8 @@ pub(crate) fn read(machine: &Machine) -> Result<OwnLog> {
     let mut seen = BTreeSet::new();
     lines.retain(|line| seen.insert(line.hash()));
 
+    let is_empty = lines.is_empty() && lost_pages == 0;
+    let is_unbegun = is_empty && hearing::is_delegates_log(&state, &trust, &machine.keyring()?);
     let named: BTreeSet<_> = lines.iter().flat_map(Line::after).collect();
     let unread: BTreeSet<_> = lines.iter().flat_map(|line| &line.attestation).flat_map(|it| &it.pages.unread).collect();
     pages.retain(|page, lines| unread.contains(page) || named.contains(&line::page_hash(page, lines)));
@@ -77,7 +85,9 @@ pub(crate) fn read(machine: &Machine) -> Result<OwnLog> {
     let mut trail = Trail::new(trust.fleet().to_string(), state.roots, newest, lines);
     trail.header.pages = pages;
     let audit = trail.audit_stored(&TrustFile { revocations: state.revocations, ..trust.into() });
-    Ok(OwnLog { audit, lost_pages, failure, trail })
+    let has_store_failed = failure.is_some() && machine.stores.shared().is_some();
+    let has_pages_out_of_reach = has_store_failed || (lost_pages > 0 && machine.stores.is_cut_off);
+    Ok(OwnLog { audit, lost_pages, failure, has_pages_out_of_reach, is_unbegun, trail })
 }
 
 /// Signs that the operator has looked at the log's faults, and returns how many there were.

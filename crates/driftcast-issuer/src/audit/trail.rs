@@ -140,6 +140,7 @@ fn parse<T: DeserializeOwned>((line, row): (usize, &str), max_bytes: usize) -> R
     if row.len() > max_bytes {
         return Err(TrailError::Damaged { line, cause: format!("it has more than the limit of {max_bytes} bytes") });
     }
-    serde_json::from_str(row)
-        .map_err(|error| TrailError::Damaged { line, cause: error.to_string().replace(" line 1 column", " column") })
+    // The parser quotes the file, which must not add a line of its own to the message.
+    let cause = |error: serde_json::Error| error.to_string().replace(" line 1 column", " column").replace('\n', " ");
+    serde_json::from_str(row).map_err(|error| TrailError::Damaged { line, cause: cause(error) })
 }

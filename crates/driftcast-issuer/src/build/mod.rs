@@ -15,6 +15,7 @@ use driftcast_patch::{Base, Needs};
 
 use serde::{Deserialize, Serialize};
 
+use self::layout::Layout;
 use self::material::Material;
 pub(crate) use self::rollout::build_rollout;
 use crate::Stage;
@@ -157,7 +158,12 @@ impl<'a> Site<'a> {
         if let Some(start) = start {
             delivery.tail = start.tail(&material);
             delivery.is_carried = start.step.is_empty() && self.recent.first().is_some_and(|it| it.rollout.is_some());
-            delivery.recent_bytes = Some(if start.patch_bytes() == 0 { 0 } else { self.recent_bytes(&material) });
+            let is_repeated = |it: &&Release| it.rollout.is_none() && it.tip() == delivery.tip();
+            delivery.recent_bytes = match start.patch_bytes() {
+                // A bundle that is published again may still be on its way. Devices have kept one that they go back to.
+                0 => self.recent.first().filter(is_repeated).map_or(Some(0), |previous| previous.recent_bytes),
+                _ => Some(self.recent_bytes(&material)),
+            };
         }
         let limit = |job_bytes| memory::limit_for(job_bytes).max(SMALLEST_LIMIT_BYTES).next_multiple_of(1_000_000);
         let patching = |start: &Start| {
@@ -221,8 +227,10 @@ impl<'a> Site<'a> {
         let usual = steps.clone().take(USUAL_STEPS);
         let usual_bytes = layout::bytes(usual.clone()) / usual.count().max(1) as u64;
         // If the log itself is as young, the checkpoint may still be on its way.
-        let whole_bytes =
-            if held < Some(material.layout.log_start) { material.layout.checkpoint.compressed_bytes } else { 0 };
+        // One byte more says that it is urgent: see `Delivery::has_urgent_checkpoint`.
+        let Layout { log_start, checkpoint, .. } = material.layout;
+        let is_urgent = self.recent.iter().any(|it| it.tip() == log_start && it.decision() == it.urgent);
+        let whole_bytes = if held < Some(log_start) { checkpoint.compressed_bytes + u64::from(is_urgent) } else { 0 };
         layout::bytes(steps.take_while(|step| Some(step.end) > held)).max(usual_bytes) + whole_bytes
     }
 }

@@ -1,7 +1,7 @@
 //! A delegate's heartbeat, from which a device that has lost its floor learns that the delegate's releases still stand.
 
 use driftcast_format::statement::{HeartbeatBody, Listing, Statement, Unstamped};
-use driftcast_format::{MAX_CLASSES, Timestamp, Version};
+use driftcast_format::{ClassName, MAX_CLASSES, Timestamp, Version};
 
 use crate::Result;
 use crate::replica::ledger::{Ledger, Standing};
@@ -27,12 +27,8 @@ pub(crate) fn heartbeats(machine: &Machine, now: Timestamp) -> Result<Option<Vec
     })?;
     let (root, mut statements) = (ledger.trust.root(), Vec::new());
     for listed in root.release_keys.iter().filter(|listed| listed.is_delegated() && !machine.stores.is_cut_off) {
-        let is_sure = |class: &&_| {
-            matches!(ledger.standing(class), Standing::Current | Standing::Ended)
-                && ledger.classes[*class].outcome.obstacles.is_empty()
-        };
-        let sure = listed.classes.iter().filter(is_sure).filter_map(|class| ledger.offered(class));
-        let newest: Vec<_> = sure.map(|(_, release)| Listing::of(release)).take(MAX_CLASSES).collect();
+        let newest: Vec<_> =
+            listed.classes.iter().filter_map(|class| listing(&ledger, class)).take(MAX_CLASSES).collect();
         if let Some(key) = keyring.get(listed.key).filter(|_| !newest.is_empty()) {
             let body = HeartbeatBody { counter, time: now, newest };
             statements
@@ -40,4 +36,22 @@ pub(crate) fn heartbeats(machine: &Machine, now: Timestamp) -> Result<Option<Vec
         }
     }
     Ok(Some(statements))
+}
+
+/// What the delegate can say of a class, unless it may have forgotten a release of its own.
+fn listing(ledger: &Ledger, class: &ClassName) -> Option<Listing> {
+    let remembers = !ledger.state.restores.may_lack_release(class);
+    match (ledger.standing(class), ledger.classes.get(class)) {
+        (Standing::Current | Standing::Ended, Some(verdict)) if verdict.outcome.obstacles.is_empty() => {
+            ledger.offered(class).map(|(_, release)| Listing::of(release))
+        }
+        // Another key's release is only a bound. As the delegate's own word, it would outlast that key's revocation.
+        (Standing::Delegated, _) if remembers => {
+            let own = ledger.own(class).map_or(Version::NONE, |(_, own)| own.version);
+            // No bound keeps out a beaten release of its own that has the higher version.
+            ledger.winner(class).filter(|it| it.version > own).map(|it| Listing::reaching(class, it.version))
+        }
+        (Standing::Behind, None) if remembers => Some(Listing::reaching(class, Version::NONE)),
+        _ => None,
+    }
 }

@@ -4,7 +4,7 @@
 //! the start, with each heartbeat, and after the events that [`Heard::changes_with`]. The node is not passed in, so
 //! that stamping and disk work can be kept off its thread.
 
-mod delegate;
+pub(crate) mod delegate;
 mod fountain;
 
 use std::collections::BTreeSet;
@@ -13,6 +13,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 
 use driftcast_format::parcel::Parcel;
 use driftcast_format::relay::{Config, Event, Knowledge, Relay};
+use driftcast_format::statement::StatementError;
 use driftcast_format::{ClassName, Now, Timestamp, Uptime};
 use driftcast_store::locked;
 
@@ -77,6 +78,7 @@ pub struct Feed {
     /// Since when a heartbeat has waited for a slow writer.
     yields_since: Mutex<Option<Uptime>>,
     is_heartbeat_refused: AtomicBool,
+    is_key_unusable: AtomicBool,
     /// 0 until the node is first heard.
     heard_epoch: AtomicU32,
     payload_losses: AtomicU64,
@@ -96,6 +98,7 @@ impl Feed {
             heartbeat_at: Mutex::default(),
             yields_since: Mutex::default(),
             is_heartbeat_refused: false.into(),
+            is_key_unusable: false.into(),
             heard_epoch: 0.into(),
             payload_losses: 0.into(),
             editions: fountain::Editions::default(),
@@ -151,6 +154,11 @@ impl Feed {
         self.is_heartbeat_refused.load(Ordering::Relaxed)
     }
 
+    /// Whether the key was here and did not sign when a heartbeat was last due, as for lack of its passphrase or token.
+    pub fn is_key_unusable(&self) -> bool {
+        self.is_key_unusable.load(Ordering::Relaxed)
+    }
+
     /// Forgets what the node was given, so that it is given everything again.
     pub fn start_over(&self) {
         *locked(&self.cache_cursor) = Cursor::default();
@@ -203,6 +211,8 @@ impl Feed {
             own => own.map(|own| vec![own]),
         };
         self.is_heartbeat_refused.store(heartbeat.as_ref().is_err_and(may_pass), Ordering::Relaxed);
+        let cannot_sign = matches!(heartbeat, Err(IssuerError::Statement(StatementError::CannotSign(_))));
+        self.is_key_unusable.store(cannot_sign, Ordering::Relaxed);
         match heartbeat.inspect_err(|error| self.retry_soon(now, error)) {
             Err(IssuerError::NothingToConfirm) => Ok(None),
             heartbeat => Ok(Some(Parcel { statements: heartbeat?, payloads: Vec::new() })),
@@ -254,5 +264,5 @@ impl Feed {
 
 /// Whether it is a failure of the disk or the store, which may be over at the next try.
 fn may_pass(error: &IssuerError) -> bool {
-    matches!(error, IssuerError::Io { .. } | IssuerError::Locked(_) | IssuerError::Unavailable { .. })
+    matches!(error, IssuerError::Io { .. } | IssuerError::Locked(..) | IssuerError::Unavailable { .. })
 }

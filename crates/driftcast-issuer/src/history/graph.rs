@@ -51,11 +51,10 @@ impl<'a> Graph<'a> {
                 (false, true) => heads.push(*mark),
                 (true, _) => {}
             }
-            let Some(replaced) = &mark.lineage.replaces else {
+            if mark.lineage.replaces.is_none() {
                 ancestry.gaps.push((id.version, mark.urgent()));
-                continue;
-            };
-            for parent in replaced.iter().filter(|parent| parent.version < id.version) {
+            }
+            for parent in mark.parents() {
                 ancestry.named.insert(*parent);
                 ancestry.gaps.extend((!self.marks.contains_key(parent)).then(|| (parent.version, mark.urgent())));
             }
@@ -65,11 +64,7 @@ impl<'a> Graph<'a> {
 
     /// The decisions that no other names. A new one names them all, since a gap that hides one may close later.
     pub fn unnamed(&self) -> Vec<DecisionId> {
-        let replaced = self
-            .marks
-            .iter()
-            .flat_map(|(id, mark)| mark.lineage.replaces.iter().flatten().filter(|parent| parent.version < id.version));
-        let replaced: BTreeSet<_> = replaced.collect();
+        let replaced: BTreeSet<_> = self.marks.values().flat_map(|mark| mark.parents()).collect();
         self.marks.keys().filter(|id| !replaced.contains(id)).copied().collect()
     }
 

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 const APART_LANES: u8 = 32;
 /// How many counters it takes for each lane to have one.
 const LANE_PERIOD: u64 = 2 * APART_LANES as u64;
+/// The same for the 16 release keys that a root can list.
+const SIGNER_PERIOD: u64 = LANE_PERIOD / 2;
 const _: () = assert!(STAGED_STEP.is_multiple_of(LANE_PERIOD), "a staged version must be in its signer's lane");
 
 /// The versions that a signer may use. Machines that cannot see each other's releases then choose different ones.
@@ -19,6 +21,8 @@ pub enum Lane {
     Shared,
     /// Some odd ones, for a machine that is cut off from that store.
     Apart(u8),
+    /// Some even ones, for the key with this place in the root, where several keys sign one class.
+    Signer(usize),
 }
 
 impl Lane {
@@ -28,6 +32,7 @@ impl Lane {
             Self::Only => (1, 0),
             Self::Shared => (2, 0),
             Self::Apart(lane) => (LANE_PERIOD, (2 * u64::from(lane) + 1) % LANE_PERIOD),
+            Self::Signer(place) => (SIGNER_PERIOD, 2 * place as u64 % SIGNER_PERIOD),
         };
         let counter = lowest.counter().saturating_sub(offset).next_multiple_of(period) + offset;
         (counter <= Version::MAX_COUNTER).then(|| Version::new(lowest.epoch(), counter))

@@ -44,6 +44,11 @@ impl Mark {
         self.place().urgent()
     }
 
+    /// The decisions that it replaces. A higher one that it names is only a rival which it was signed again to outrank.
+    pub fn parents(&self) -> impl Iterator<Item = &DecisionId> {
+        self.lineage.replaces.iter().flatten().filter(|parent| parent.version < self.id().version)
+    }
+
     /// Whether a device that has `floor` takes this release.
     pub fn may_follow(&self, floor: &Self) -> bool {
         self.place().may_follow(&floor.place())

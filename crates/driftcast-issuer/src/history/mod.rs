@@ -8,6 +8,8 @@
 //! decision below a gap is taken for an ancestor, so the gap *hides* it, unless it is known to be a *stray*.
 
 mod blind_spots;
+mod bypassed;
+mod compaction;
 mod graph;
 mod lanes;
 mod mark;
@@ -17,6 +19,7 @@ mod staged;
 mod start;
 #[cfg(test)]
 mod tests;
+mod undoing;
 mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,11 +34,8 @@ pub use self::lanes::{Lane, Lanes, MachineId};
 pub use self::mark::{Digest, Fingerprint, Mark, Source};
 pub use self::staged::Staged;
 pub use self::start::Arrivals;
+pub use self::undoing::Undone;
 
-/// A replica drops the marks of older decisions, whose lines stay in the log. The gap that this leaves hides them.
-const KEPT_LOGGED: usize = 64;
-/// A thief can sign any number of releases, so those that were only heard have a smaller room of their own.
-const KEPT_HEARD: usize = 8;
 /// Each takes about five bytes of a release, which may be a revocation.
 const MAX_POSTDATED: usize = 8;
 
@@ -50,6 +50,13 @@ pub struct History {
     pub accepted: BTreeSet<DecisionId>,
     /// The decisions that a log or a blind spot shows to have been made apart from the rest. No gap hides them.
     pub strays: BTreeSet<DecisionId>,
+    /// The former strays whose answer the marks no longer show. An older replica must not make strays of them again.
+    /// They are stored as [`Self::staged`] is.
+    #[serde(skip)]
+    pub answered: BTreeSet<DecisionId>,
+    /// The losers that a decision has replaced without answering for them. They are stored as [`Self::staged`] is.
+    #[serde(skip)]
+    pub bypassed: BTreeSet<Mark>,
     /// The [`Lineage::urgent_issued`] of those releases whose statements are kept. It is read from them, and not stored.
     #[serde(skip)]
     pub urgent_dates: BTreeMap<Mark, Timestamp>,
@@ -87,9 +94,16 @@ impl History {
         other.marks.iter().for_each(|(mark, source)| self.add(mark.clone(), *source));
         self.accepted.extend(&other.accepted);
         self.strays.extend(&other.strays);
+        self.note_answered(other.answered.iter().copied());
+        self.note_bypassed(other.bypassed.iter().cloned());
         for (general, staged) in &other.staged {
             self.staged.entry(general.clone()).and_modify(|known| *known = *staged.max(known)).or_insert(*staged);
         }
+    }
+
+    /// Keeps any gap from hiding these decisions, unless they have been answered.
+    pub fn note_strays(&mut self, ids: impl IntoIterator<Item = DecisionId>) {
+        self.strays.extend(ids.into_iter().filter(|id| !self.answered.contains(id)));
     }
 
     /// Those of `decisions` that only a gap would hide, once `other` is merged in.
@@ -110,6 +124,19 @@ impl History {
         self.graph().walk(|_| true).0
     }
 
+    /// The decisions that no other replaces, among those whose source `counts`.
+    pub fn heads_among(&self, counts: impl Fn(Source) -> bool) -> Vec<&Mark> {
+        let counted = self.ids(|_, source| counts(source));
+        self.graph().walk(|id| counted.contains(id)).0
+    }
+
+    /// The sides of a conflict that the operator has not settled, highest first. Empty if there is none.
+    pub fn sides(&self) -> Vec<&Mark> {
+        let mut sides = self.heads();
+        sides.retain(|side| !self.accepted.contains(&side.id()));
+        if sides.len() > 1 { sides } else { Vec::new() }
+    }
+
     /// Gives up each hashless mark whose release is now known, which keeps the better of their sources.
     pub fn resolve_hashless(&mut self) {
         let hashless: Vec<_> = self.marks.keys().filter(|mark| mark.is_hashless()).cloned().collect();
@@ -123,33 +150,9 @@ impl History {
         }
     }
 
-    /// Drops the oldest marks, so that a replica stays small.
-    pub fn compact(&mut self) {
-        let logged = self.logged().count();
-        let mut excess = [(self.marks.len() - logged).saturating_sub(KEPT_HEARD), logged.saturating_sub(KEPT_LOGGED)];
-        if excess == [0, 0] {
-            return;
-        }
-        let (live, winner) = (self.live(), self.outcome(&|_| true).winner.map(|(mark, _)| mark));
-        self.marks.retain(|mark, source| {
-            let is_logged = *source == Source::Log;
-            let excess = &mut excess[usize::from(is_logged)];
-            let is_recent = std::mem::replace(excess, excess.saturating_sub(1)) == 0;
-            let is_kept = is_recent || (is_logged && live.contains(mark)) || winner.as_ref() == Some(mark);
-            // A stray that was only heard may outlast the decision that replaced it. The gap must then hide it.
-            self.strays.retain(|id| is_kept || !mark.lineage.replaces.iter().flatten().any(|named| named == id));
-            is_kept
-        });
-        let ids: BTreeSet<_> = self.marks.keys().map(Mark::id).collect();
-        self.accepted.retain(|id| ids.contains(id));
-        self.strays.retain(|id| ids.contains(id));
-        self.staged.retain(|general, _| self.marks.contains_key(general));
-    }
-
     /// The releases that may yet be sent, built on or outranked, so that their statements and files are needed.
     pub fn live(&self) -> BTreeSet<Mark> {
-        let (graph, logged) = (self.graph(), self.ids(|_, source| source == Source::Log));
-        let heads = [graph.walk(|_| true).0, graph.walk(|id| logged.contains(id)).0].concat();
+        let heads = [self.heads(), self.heads_among(|source| source == Source::Log)].concat();
         let highest_decision = self.marks.keys().max_by_key(|mark| mark.rank.decision);
         let highest = highest_decision.into_iter().chain(self.marks.keys().next_back());
         heads.into_iter().chain(highest).chain(self.heard_above_winner()).cloned().collect()
@@ -167,10 +170,12 @@ impl History {
         self.marks.contains_key(mark) || (self.is_outranked(mark) && self.graph().walk(|_| true).1.has(mark))
     }
 
-    /// Whether a release is taken for an ancestor, although each of the latest decisions `overlooks` it.
+    /// Whether only a gap makes an ancestor of a release, and each of the latest decisions above that gap `overlooks` it.
     pub fn hides_stray(&self, mark: &Mark, overlooks: impl Fn(&Mark) -> bool) -> bool {
-        let (heads, ancestry) = self.graph().walk(|_| true);
-        ancestry.has(mark) && !ancestry.names(mark) && heads.into_iter().all(overlooks)
+        let graph = self.graph();
+        let (heads, ancestry) = graph.walk(|_| true);
+        let hides = |head: &&Mark| graph.walk(|id| *id == head.id()).1.has(mark);
+        ancestry.has(mark) && !ancestry.names(mark) && heads.into_iter().filter(hides).all(overlooks)
     }
 
     /// Whether nobody but a suspected thief has signed any of it, and nothing of that is live.
@@ -198,9 +203,12 @@ impl History {
         let is_trusted = |id: &DecisionId| trusted.contains(id);
         let (mut heads, _) = graph.walk(is_trusted);
         if heads.len() > 1 {
-            let all = heads.clone();
+            let all: Vec<_> = heads.iter().map(|head| (*head, graph.urgent_decisions(head, is_trusted))).collect();
             heads.sort_by_cached_key(|head| {
-                (graph.urgent_decisions(head, is_trusted), !self.revives(&graph, head, &all), head.issued, head.id())
+                // A side that loses by its urgent decisions has no say in which of the others wins.
+                let urgent = graph.urgent_decisions(head, is_trusted);
+                let equals: Vec<_> = all.iter().filter(|(_, other)| *other == urgent).map(|(side, _)| *side).collect();
+                (urgent, !self.revives(&graph, head, &equals), head.issued, head.id())
             });
         }
         let winner = heads.pop().and_then(|head| {
@@ -208,7 +216,8 @@ impl History {
             releases.max_by_key(|(_, source)| **source == Source::Log)
         });
         let untrusted = graph.walk(|_| true).0.into_iter().filter(|head| !is_trusted(&head.id()));
-        let losers = heads.into_iter().chain(untrusted).filter(|head| !self.accepted.contains(&head.id()));
+        let losers =
+            heads.into_iter().chain(untrusted).chain(&self.bypassed).filter(|head| !self.accepted.contains(&head.id()));
         let obstructs = |mark: &&Mark| {
             let is_repeat = |winner: &Mark| {
                 mark.id() == winner.id()
@@ -283,11 +292,6 @@ impl History {
         (is_taken && version.epoch() == lowest.epoch()).then_some(mark)
     }
 
-    /// Whether a release with this version could have been logged, and its mark dropped since.
-    pub fn may_have_dropped(&self, version: Version) -> bool {
-        self.logged().rev().take(KEPT_LOGGED).last().is_some_and(|oldest| version < oldest.rank.version)
-    }
-
     /// The version of an urgent decision that nobody is known to have looked at, so that no routine publication may
     /// replace it: one that only some sides of an unsettled conflict include, or one that was only overheard.
     pub fn unreviewed(&self, trusts: Trusts<'_>) -> Option<Version> {
@@ -297,13 +301,24 @@ impl History {
         };
         let winner = outcome.winner.as_ref();
         let won = winner.map(|(mark, _)| urgent_in(mark)).unwrap_or_default();
-        let contested = outcome.rivals().into_iter().flat_map(|rival| &urgent_in(rival) ^ &won).max();
+        let rivals = outcome.rivals().into_iter().filter(|rival| !self.bypassed.contains(rival));
+        let contested = rivals.flat_map(|rival| &urgent_in(rival) ^ &won).max();
         let overheard = winner.filter(|(_, source)| *source != Source::Log).and_then(|_| {
             let reviewed: BTreeSet<_> = self.logged().map(Mark::urgent).collect();
-            let latest = graph.urgent_decisions(&winner?.0, |_| true).into_iter().map(|(_, id)| id).max()?;
-            (!reviewed.contains(&latest.version)).then_some(latest)
+            let logged = self.heads_among(|source| source == Source::Log);
+            let included: BTreeSet<_> = logged.into_iter().flat_map(urgent_in).collect();
+            // A revocation that has won a conflict may have a lower version than one which the log has.
+            let is_covered = |id: &DecisionId| Some(id) != won.last() && included.contains(id);
+            won.iter().copied().rfind(|id| !reviewed.contains(&id.version) && !is_covered(id))
         });
-        contested.or(overheard).map(|id| id.version)
+        // The winner passes for an heir of a stray's revocation by a gap, and of a bypassed loser's by its name.
+        let strayed = || {
+            let strays =
+                outcome.losers.iter().filter(|it| self.strays.contains(&it.id()) || self.bypassed.contains(it));
+            let is_apart = |urgent: &Version| winner.is_some_and(|(winner, _)| winner.urgent() != *urgent);
+            strays.map(Mark::urgent).filter(|urgent| *urgent != Version::NONE).filter(is_apart).max()
+        };
+        contested.or(overheard).map(|id| id.version).or_else(strayed)
     }
 
     /// What a new decision says of this history: the decisions that it replaces, and the urgent version that it includes.
@@ -323,7 +338,10 @@ impl History {
     /// The [`Lineage::urgent_issued`] of a new decision that includes the `urgent` version.
     pub fn urgent_issued(&self, trusts: Trusts<'_>, urgent: Version, issued: Timestamp) -> Option<Timestamp> {
         let (trusted, implied) = (self.ids(|mark, _| trusts(mark)), issued.min(Timestamp(urgent.counter())));
-        let date = self.graph().date_of(urgent, implied, |id| trusted.contains(id));
+        // A halt may give a staged version as its urgent one, and versions may be ahead of the clock.
+        let staged = self.staged_marks().filter(|staged| staged.id().version == urgent);
+        let at_most = staged.map(|staged| staged.issued).fold(implied, Ord::min);
+        let date = self.graph().date_of(urgent, at_most, |id| trusted.contains(id));
         (urgent != Version::NONE && date != implied).then_some(date)
     }
 

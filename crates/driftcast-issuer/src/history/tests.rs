@@ -1,5 +1,6 @@
 //! Cases that need more decisions, or a hostile store, and so are beyond the exhaustive check.
 
+use super::compaction::{KEPT_HEARD, KEPT_LOGGED};
 use super::*;
 
 /// Adds a decision that knows of all in `history`.

@@ -1,13 +1,15 @@
 //! From a decision and its basis to a signed release, with its files saved.
 
-use driftcast_format::statement::{PublicKey, Release, ReleaseBody, Rollout};
+use driftcast_format::statement::{Audience, Lineage, PublicKey, Release, ReleaseBody, Rollout};
 use driftcast_format::{Bytes, ClassName, sha256};
 
+use super::permit::{Intent, authorise};
 use super::rollout::RolloutRefusal;
 use super::{Basis, Content, Publication, check_size, earlier_bundle, refused};
 use crate::build::stage::Stage;
 use crate::build::{self, Built, Site};
 use crate::keys::Key;
+use crate::replica::ledger::Ledger;
 use crate::replica::line::Record;
 use crate::replica::machine::Machine;
 use crate::replica::shelf::Shelf;
@@ -24,16 +26,18 @@ pub(super) struct Draft {
 
 pub(super) fn sign_draft(
     machine: &Machine,
+    ledger: &Ledger,
     class: &ClassName,
     basis: Basis,
-    content: &Content,
+    (content, intent): (&Content, Intent<'_>),
     key: &Key,
     progress: &dyn Fn(Stage),
 ) -> Result<Draft> {
     let shelf = Shelf::open(&machine.stores, &basis.trust, class, basis.entry.as_ref())?;
     let (body, bundles, built) = build(machine, &basis, &shelf, content, progress)?;
+    let permit = authorise(machine, ledger, intent, &body)?;
     progress(Stage::Signing);
-    let release = signing::sign(machine, &body, &basis.trust, key)?;
+    let release = signing::sign(machine, &permit, &basis.trust, key)?;
     let shelf = shelf.with_all_of(&basis.trust, &basis.rivals)?;
     let (files, record) = (shelf.add(&body, &bundles, &built.added)?, record(machine, &body, &built, key.public()));
     let publication = Publication {
@@ -69,6 +73,8 @@ pub(super) fn build(
         return Err(IssuerError::NoClass(class.clone()));
     }
     let (bundle, retires) = resolve(machine, shelf, content)?;
+    let is_none_yet = !matches!(content, Content::Nothing | Content::EmptyForOpa(_))
+        && shelf.releases.first().is_none_or(|present| present.lineage.is_none_yet);
     let local = machine.stores.without_shared();
     let local = Shelf::open(&local, &basis.trust, class, basis.entry.as_ref());
     let content = if retires && matches!(content, Content::General) { &Content::Nothing } else { content };
@@ -82,22 +88,36 @@ pub(super) fn build(
     let Some(terms) = basis.terms.clone() else {
         let built = build::build(&site, &bundle, progress);
         let built = shelf.check().and(built.ok_or_else(does_not_rebuild))?;
-        return Ok((ReleaseBody { opa, ..body(basis, class, &bundle, retires, &built) }, vec![bundle], built));
+        return Ok((
+            ReleaseBody { opa, ..body(basis, class, &bundle, retires, is_none_yet, &built) },
+            vec![bundle],
+            built,
+        ));
     };
-    let (general, retires) = resolve(machine, shelf, &Content::General)?;
+    let general = if basis.promotes { Content::Promotion(Audience::EVERYONE) } else { Content::General };
+    let (general, retires) = resolve(machine, shelf, &general)?;
     let both = build::build_rollout(&site, &general, &bundle, progress);
     let [own, mut built] = shelf.check().and(both.ok_or_else(does_not_rebuild))?;
-    if let Some((opa, present)) = opa.as_mut().zip(shelf.releases.first().and_then(|it| it.opa.as_ref())) {
+    let kept = shelf.releases.first().filter(|_| !basis.promotes);
+    if let Some((opa, present)) = opa.as_mut().zip(kept.and_then(|it| it.opa.as_ref())) {
         opa.empty_bundle.clone_from(&present.empty_bundle);
     }
     let rollout =
         Rollout { terms, len: bundle.len() as u64, sha256: sha256(&bundle), delivery: built.delivery.clone() };
-    let body = ReleaseBody { opa, rollout: Some(rollout.into()), ..body(basis, class, &general, retires, &own) };
+    let body =
+        ReleaseBody { opa, rollout: Some(rollout.into()), ..body(basis, class, &general, retires, is_none_yet, &own) };
     built.added.extend(own.added);
     Ok((body, vec![general, bundle], built))
 }
 
-fn body(basis: &Basis, class: &ClassName, bundle: &Bytes, retires: bool, built: &Built) -> ReleaseBody {
+fn body(
+    basis: &Basis,
+    class: &ClassName,
+    bundle: &Bytes,
+    retires: bool,
+    is_none_yet: bool,
+    built: &Built,
+) -> ReleaseBody {
     ReleaseBody {
         class: class.clone(),
         version: basis.version,
@@ -107,7 +127,7 @@ fn body(basis: &Basis, class: &ClassName, bundle: &Bytes, retires: bool, built: 
         sha256: sha256(bundle),
         repeats: None,
         retires,
-        lineage: basis.lineage.clone(),
+        lineage: Lineage { is_none_yet: retires && is_none_yet, ..basis.lineage.clone() },
         opa: None,
         rollout: None,
         delivery: built.delivery.clone(),

@@ -4,14 +4,17 @@ pub mod advice;
 mod draft;
 pub mod guard;
 pub(crate) mod panels;
+pub(crate) mod permit;
 pub(crate) mod rollout;
 mod routine;
 pub(crate) mod schedule;
+mod urgency;
 
 use driftcast_format::statement::{Audience, Lineage, PublicKey, Release, RolloutTerms, Trust};
 use driftcast_format::{Bytes, ClassName, MAX_BUNDLE_BYTES, MAX_CLASSES, Timestamp, Version, sha256};
 
 use self::draft::{Draft, build, record, resolve, sign_draft};
+use self::permit::{Intent, authorise};
 use self::rollout::{RolloutRefusal, Step};
 use crate::build;
 use crate::build::stage::Stage;
@@ -152,6 +155,8 @@ struct Basis {
     opa: guard::opa::Past,
     /// Set if the decision's bundle is to be staged.
     terms: Option<RolloutTerms>,
+    /// Whether it is staged beside the bundle that was staged until now.
+    promotes: bool,
     ends: Option<RolloutReport>,
 }
 
@@ -204,24 +209,31 @@ pub(crate) fn decide(
             return Ok(publication.clone());
         }
         let ledger = machine.verify(state.clone())?;
-        if let Some(standing) = rollout::standing(machine, &ledger, class, decision, surely_come(now, past)) {
+        let come = surely_come(now, past);
+        if let Some(standing) = rollout::standing(machine, &ledger, class, decision, come)? {
             return Ok(standing);
         }
-        if start.is_for_date {
-            schedule::check(machine, &ledger, class, surely_come(now, past))?;
+        let intent = if start.is_for_date {
+            Intent::Date(come)
         } else {
             refuse_superseded(machine, &ledger, class, decision, &seen)?;
-        }
+            Intent::Decision(decision)
+        };
         rollout::refuse_panel(&ledger, class, &decision.content).map_err(refused(class))?;
         let signer = admit(machine, &ledger, class)?;
-        let key = signing::release_key(machine, ledger.trust.root(), class)?;
+        let key = signing::release_key(machine, &ledger.trust, class)?;
         let basis = basis(machine, &ledger, class, signer, decision, now, past)?;
         // A bundle that is taken over from the store may be a thief's, whoever signs it next.
         let takes_over = basis.terms.is_some() || matches!(decision.content, Content::Promotion(_) | Content::General);
         is_authored = !takes_over || ledger.own(class).is_none_or(|(_, own)| authorship::is_made_here(machine, own));
         let Draft { publication, files, .. } = match draft.take().filter(|draft| draft.basis == basis) {
-            Some(same) => draft.insert(same),
-            None => draft.insert(sign_draft(machine, class, basis, &decision.content, &key, progress)?),
+            Some(same) => {
+                authorise(machine, &ledger, intent, &same.publication.release)?;
+                draft.insert(same)
+            }
+            None => {
+                draft.insert(sign_draft(machine, &ledger, class, basis, (&decision.content, intent), &key, progress)?)
+            }
         };
         attester.add_release(
             state,
@@ -233,7 +245,7 @@ pub(crate) fn decide(
         attester.sign(state, &ledger.trust, &key, 1)?;
         let entry = Entry::new(&publication.release, files.clone());
         state.classes.entry(class.clone()).or_default().add(entry, Source::Log);
-        state.restores.note_publication(class);
+        state.restores.note_publication(&publication.release);
         Ok(publication.clone())
     });
     if let Err(IssuerError::Superseded { .. }) = publication {
@@ -253,18 +265,14 @@ fn refuse_superseded(
     decision: &Decision,
     seen: &History,
 ) -> Result<()> {
-    let state = &ledger.state;
-    let history = if decision.urgent { &void::history_without(ledger, class) } else { state.history(class) };
+    let history = if decision.urgent { &void::history_without(ledger, class) } else { ledger.state.history(class) };
     if history.unseen(seen, decision.urgent).is_some() {
         // A decision for the same bundle is not undone. It may be this command's own, from a run that was killed.
         let (digest, mut others) = (digest(machine, ledger, class, &decision.content), history.clone());
-        // Nor is one by which a revocation of keys only makes an earlier one again, with its bundle and its date.
-        let is_made_again = |mark: &Mark| {
-            let mut earlier = history.marks.keys().filter(|it| it.rank.version.epoch() < mark.id().version.epoch());
-            state.revocations.contains(&mark.id().version.epoch())
-                && earlier.any(|it| (it.rank.content, it.issued) == (mark.rank.content, mark.issued))
-        };
-        others.marks.retain(|mark, _| Some(mark.rank.content) != digest && !is_made_again(mark));
+        // Nor is one that a revocation of keys has only made again.
+        others
+            .marks
+            .retain(|mark, _| Some(mark.rank.content) != digest && !permit::is_made_again(ledger, history, mark));
         if let Some(unseen) = others.unseen(seen, decision.urgent) {
             return Err(IssuerError::Superseded { class: class.clone(), by: unseen.id().version });
         }
@@ -309,12 +317,13 @@ pub(crate) fn rehearse(
     progress: &dyn Fn(Stage),
 ) -> Result<Record> {
     let (ledger, signer) = admit_now(machine, machine.read()?, class)?;
-    if let Some(standing) = rollout::standing(machine, &ledger, class, decision, decision.now) {
+    if let Some(standing) = rollout::standing(machine, &ledger, class, decision, decision.now)? {
         return Ok(standing.record);
     }
     let basis = basis(machine, &ledger, class, signer, decision, decision.now, None)?;
     let shelf = Shelf::open(&machine.stores, &basis.trust, class, basis.entry.as_ref())?;
     let (body, _, built) = build(machine, &basis, &shelf, &decision.content, progress)?;
+    authorise(machine, &ledger, Intent::Decision(decision), &body)?;
     Ok(record(machine, &body, &built, signer))
 }
 
@@ -380,7 +389,7 @@ fn admit_now(machine: &Machine, ledger: Ledger, class: &ClassName) -> Result<(Le
 fn admit(machine: &Machine, ledger: &Ledger, class: &ClassName) -> Result<PublicKey> {
     let key = match ledger.trust.root().panel_of(class) {
         Some((_, key, _)) => key,
-        None => signing::release_key(machine, ledger.trust.root(), class)?.public(),
+        None => signing::release_key(machine, &ledger.trust, class)?.public(),
     };
     // What a revoked key made up does not use up the fleet's classes.
     let in_use = ledger.classes.iter().filter(|(known, verdict)| {
@@ -417,14 +426,16 @@ fn basis(
         routine::check(machine, ledger, class, key, &decision.content)?;
     }
     rollout::refuse_panel(ledger, class, &decision.content).map_err(refused(class))?;
-    let terms = match rollout::step(machine, ledger, class, decision, surely_come(now, past)).map_err(refused(class))? {
-        Step::Staged(terms) | Step::Standing(Some(terms)) => Some(terms),
-        Step::Plain | Step::Standing(None) => None,
-    };
+    let (terms, promotes) =
+        match rollout::step(machine, ledger, class, decision, surely_come(now, past)).map_err(refused(class))? {
+            Step::Staged(terms) | Step::Standing(Some(terms)) => (Some(terms), false),
+            Step::Succeeding(terms) => (Some(terms), true),
+            Step::Plain | Step::Standing(None) => (None, false),
+        };
     let (history, restores, own) = (ledger.state.history(class), &ledger.state.restores, ledger.own(class));
-    let (epoch, lane) = (ledger.trust.epoch(), machine.lane(&ledger.state));
-    let least = Version::new(epoch, past.unwrap_or(now).0);
-    let version = history.next_version(epoch, now).and_then(|next| lane.from(next.max(least)));
+    let (epoch, past) = (ledger.trust.epoch(), past.unwrap_or(now));
+    let lowest = history.next_version(epoch, now).map(|next| next.max(Version::new(epoch, past.0)));
+    let version = lowest.and_then(|lowest| machine.version_from(ledger, class, key, lowest));
     let version = version.ok_or_else(|| IssuerError::VersionsUsedUp(class.clone()))?;
     let newest = ledger.classes.get(class).map(|verdict| &verdict.newest);
     let is_last = |(_, own): &(Entry, Release)| {
@@ -440,7 +451,7 @@ fn basis(
     let is_certain = is_new || (own.is_some_and(is_last) && !restores.may_lack_release(class));
     // A delegate that takes a class over may know nothing of the urgent version that devices may be keeping.
     let is_handed_over = history.last_logged().is_none() && ledger::is_delegated(ledger.trust.root(), class);
-    let (mut lineage, included) = history.succession();
+    let (mut lineage, _) = history.succession();
     let sight = match (restores.may_lack_release(class) || is_handed_over, restores.is_unheard()) {
         (true, _) => Sight::Blind,
         (false, true) => Sight::Unheard,
@@ -451,18 +462,16 @@ fn basis(
     lineage.is_attested = true;
     lineage.awareness =
         ledger::is_delegated(ledger.trust.root(), class).then(|| awareness::of_next(ledger, class, key));
-    let urgent = if is_urgent { version } else { included.min(version) };
-    lineage.urgent_issued = history.urgent_issued(&ledger.trusts(class), urgent, now).filter(|_| urgent != version);
-    // Only the issuer overrules a revoked key by a routine release. Otherwise the field matters only if an earlier epoch
-    // could have a higher urgent version, so it costs an urgent release nothing.
-    let crosses_roots = urgent.epoch().max(1) < epoch;
+    let (urgent, urgent_issued) = urgency::of(machine, ledger, class, decision, version, now);
+    lineage.urgent_issued = urgent_issued;
+    // Only the issuer overrules a revoked key by a routine release.
     let revoked_before = match is_urgent {
         _ if routine::is_delegates(&ledger.trust, key) => None,
         true => ledger.state.revocations.last().copied(),
         false => routine::revoked_before(ledger, class),
     };
     let revoked_before = revoked_before.filter(|epoch| !routine::outlasted(&ledger.trust, key, class, *epoch));
-    lineage.revoked_before = revoked_before.or(crosses_roots.then_some(1));
+    lineage.revoked_before = revoked_before.or(permit::nothing_revoked(urgent, version));
     Ok(Basis {
         trust: ledger.trust.clone(),
         entry: own.map(|(entry, _)| entry.clone()),
@@ -478,6 +487,7 @@ fn basis(
         opa: guard::opa::Past::of(ledger, class),
         follows: follows(ledger, class),
         terms,
+        promotes,
         ends: status::rollout(ledger, class),
     })
 }

@@ -4,6 +4,7 @@
 use driftcast_format::statement::{Release, Trust};
 use driftcast_format::{Bytes, ClassName, sha256};
 
+use super::permit::{Intent, authorise};
 use super::{Content, Decision, Publication, routine};
 use crate::approval::{ApprovalError, Approved, Payload, ReleaseProposal, Terms};
 use crate::build::stage::Stage;
@@ -37,6 +38,7 @@ pub(crate) fn propose(
     let basis = super::basis(machine, &ledger, class, signer, decision, now, machine.surely_past(now))?;
     let shelf = Shelf::open(&machine.stores, &basis.trust, class, basis.entry.as_ref())?;
     let (body, _, built) = super::build(machine, &basis, &shelf, &decision.content, progress)?;
+    authorise(machine, &ledger, Intent::Decision(decision), &body)?;
     let present = ledger.winner(class).or(ledger.own(class).map(|(_, own)| own));
 
     let mut kept: Vec<_> = body.payloads().chain(present.iter().flat_map(|it| it.payloads())).collect();
@@ -108,14 +110,16 @@ pub(crate) fn submit(
         }
         let release = &publication.release;
         check(machine, &ledger, proposal, release)?;
+        authorise(machine, &ledger, Intent::Submission, release)?;
         let own = ledger.own(class).map(|(entry, _)| entry);
         let rivals: Vec<_> = state.stocked(class).filter(|entry| Some(*entry) != own).cloned().collect();
         let shelf = Shelf::open(&machine.stores, &ledger.trust, class, own)?.with_all_of(&ledger.trust, &rivals)?;
+        let kind = checked_kind(proposal, &shelf)?;
         let files = shelf.add(release, std::slice::from_ref(proposal.bundle()), &unsaved(proposal, &shelf))?;
-        attester.add_release(state, &ledger.trust, proposal.kind(), publication.record.clone(), release);
+        attester.add_release(state, &ledger.trust, kind, publication.record.clone(), release);
         attester.sign(state, &ledger.trust, &signing::attesting_key(machine, ledger.trust.root())?, 1)?;
         state.classes.entry(class.clone()).or_default().add(Entry::new(release, files), Source::Log);
-        state.restores.note_publication(class);
+        state.restores.note_publication(release);
         Ok(publication.clone())
     })?;
     Ok(super::tidied(machine, publication, true))
@@ -137,12 +141,27 @@ fn check(machine: &Machine, ledger: &Ledger, proposal: &ReleaseProposal, release
     if !is_replaced(ledger.state.history(class)) && !is_replaced(&void::history_without(ledger, class)) {
         return stale("it would undo a decision that was made since it was proposed. Propose it again");
     }
-    if restores.may_lack_release(class) && !proposal.terms.restores.is_superset(&restores.found) {
+    // Nobody signs the list of restores, so it can only tell against a proposal.
+    if restores.may_lack_release(class)
+        && !(proposal.is_blind() && proposal.terms.restores.is_superset(&restores.found))
+    {
         return stale("this issuer has been restored, and may have forgotten a later decision. Propose it again");
     }
     let signer = super::admit(machine, ledger, class)?;
     let content = if release.retires { Content::Nothing } else { Content::Bundle(proposal.bundle().clone()) };
     if mark.is_urgent() { Ok(()) } else { routine::check(machine, ledger, class, signer, &content) }
+}
+
+/// Nobody signs a proposal's kind, so it is a rollback only if `shelf` has a release to which it goes back. A list of
+/// releases that is out of reach must not hold up a revocation, which is then logged as a publication.
+fn checked_kind(proposal: &ReleaseProposal, shelf: &Shelf<'_>) -> Result<LineKind> {
+    let new = proposal.release();
+    let goes_back = !new.retires && shelf.releases.iter().any(|old| !old.retires && old.sha256 == new.sha256);
+    if proposal.kind() == LineKind::Rollback && !goes_back && shelf.has_every_list() {
+        let cause = "it is marked as a rollback, but no kept version has its bundle. Propose it again";
+        return Err(IssuerError::StaleRelease { class: new.class.clone(), cause });
+    }
+    Ok(if goes_back { proposal.kind() } else { LineKind::Publication })
 }
 
 /// The proposed release's payloads that `shelf` lacks. A receiver can do without the Merkle cap of one.

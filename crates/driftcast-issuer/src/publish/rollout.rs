@@ -3,7 +3,7 @@
 use driftcast_format::statement::{Audience, Release, Rollout, RolloutTerms};
 use driftcast_format::{ClassName, Timestamp, Version, sha256};
 
-use super::{Content, Decision, Follows, Publication, routine};
+use super::{Content, Decision, Follows, Publication, routine, schedule};
 use crate::history::Mark;
 use crate::replica::ledger::Ledger;
 use crate::replica::line::Record;
@@ -60,7 +60,7 @@ pub enum RolloutRefusal {
     Lost(&'static str),
     #[error(
         "without the bucket, this machine cannot tell whether another has replaced the class's bundle or halted its \
-         rollout. It can still halt a rollout, or publish for everyone"
+         rollout. It can still halt a rollout, or publish for everyone with --urgent"
     )]
     CutOff,
     #[error(
@@ -75,6 +75,27 @@ pub enum RolloutRefusal {
          are waiting for it. See `driftcast issuer status`"
     )]
     InDoubt(&'static str),
+    #[error(
+        "its date has come, but another key may publish the class, and may have cancelled the schedule. Devices that do \
+         not know of schedules are waiting for it. If a gateway still shows it, run `driftcast issuer promote`"
+    )]
+    OtherSigner,
+    #[error(
+        "this machine knows of no staged or scheduled release, and without the bucket it cannot tell whether another \
+         has started one. Halt it on a machine that reaches the bucket, or publish the file that every device should \
+         run, with every revocation, with --urgent"
+    )]
+    NoneKnown,
+    #[error(
+        "this is the general bundle of its rollout, and signing it again would halt that. Either another key signed \
+         the rollout, or this issuer lacks the bundle's files. To halt it, pass --urgent"
+    )]
+    WouldHalt,
+    #[error(
+        "{0:?} last wrote to the bucket with an earlier Driftcast, which can publish nothing during a rollout, not \
+         even a revocation. Once every machine is upgraded or out of use, pass --all-upgraded"
+    )]
+    EarlierProgram(String),
 }
 
 /// What must be signed for a decision.
@@ -86,6 +107,8 @@ pub(super) enum Step {
     Plain,
     /// The general release again, with the decision's bundle staged on these terms.
     Staged(RolloutTerms),
+    /// The bundle of a lapsed schedule for everyone, with the decision's bundle staged on these terms.
+    Succeeding(RolloutTerms),
 }
 
 /// Judges a decision at a time that has `surely_come`.
@@ -100,6 +123,7 @@ pub(super) fn step(
     let rollout = present.and_then(|present| present.rollout.as_deref());
     let is_general = |bundle| present.is_some_and(|it| !it.retires && it.sha256 == sha256(bundle));
     let is_overdue = rollout.is_some_and(|rollout| is_due(&rollout.terms, surely_come));
+    let lapsed = rollout.filter(|_| present.is_some_and(|it| schedule::has_lapsed(ledger, it, surely_come)));
     let terms = match content {
         Content::Staged(..) | Content::Promotion(_) if *urgent => return Err(RolloutRefusal::Urgent),
         Content::Staged(..) | Content::Promotion(_) if machine.stores.is_cut_off => return Err(RolloutRefusal::CutOff),
@@ -107,7 +131,12 @@ pub(super) fn step(
             return Err(RolloutRefusal::Conflict);
         }
         Content::Staged(_, terms) if is_overdue => {
-            return is_due(terms, surely_come).then_some(Step::Plain).ok_or(RolloutRefusal::Overdue);
+            return match lapsed {
+                _ if is_due(terms, surely_come) => Ok(Step::Plain),
+                Some(lapsed) if is_staged(lapsed, content) => Err(RolloutRefusal::AlreadyGeneral),
+                Some(_) => Ok(Step::Succeeding(terms.clone())),
+                None => Err(RolloutRefusal::Overdue),
+            };
         }
         Content::Staged(bundle, terms) if is_general(bundle) => {
             return is_due(terms, surely_come).then_some(Step::Standing(None)).ok_or(RolloutRefusal::AlreadyGeneral);
@@ -124,14 +153,15 @@ pub(super) fn step(
                 return audience.is_everyone().then_some(Step::Standing(None)).ok_or(RolloutRefusal::AlreadyGeneral);
             }
         },
+        Content::General if rollout.is_none() && machine.stores.is_cut_off => return Err(RolloutRefusal::NoneKnown),
         Content::General if rollout.is_none() => {
             let again = if *urgent { Step::Plain } else { Step::Standing(None) };
             let is_halted = ending(ledger, present) == Some(Ending::Halted);
             return is_halted.then_some(again).ok_or(RolloutRefusal::NothingToHalt);
         }
         // A job that publishes the same file every hour must not halt a rollout.
-        Content::Bundle(bundle) if !urgent && rollout.is_some() && !is_overdue && is_general(bundle) => {
-            return Ok(Step::Standing(None));
+        Content::Bundle(bundle) if !urgent && rollout.is_some() && lapsed.is_none() && is_general(bundle) => {
+            return if machine.stores.is_cut_off { Err(RolloutRefusal::CutOff) } else { Ok(Step::Standing(None)) };
         }
         _ => return Ok(Step::Plain),
     };
@@ -153,24 +183,29 @@ pub(super) fn standing(
     class: &ClassName,
     decision: &Decision,
     surely_come: Timestamp,
-) -> Option<Publication> {
-    step(machine, ledger, class, decision, surely_come).ok().filter(|step| matches!(step, Step::Standing(_)))?;
+) -> crate::Result<Option<Publication>> {
+    let step = step(machine, ledger, class, decision, surely_come);
+    let (Ok(Step::Standing(terms)), Some((entry, release))) = (step, ledger.offered(class)) else { return Ok(None) };
     // Publishing a bundle again is the way to put back its files.
-    let (entry, release) = ledger.offered(class)?;
-    let mut both = release.staged().into_iter().chain([release]);
-    both.all(|release| has_payloads(machine, entry, release)).then_some(())?;
-    let key = ledger.trust.signer_of(release)?.key;
-    routine::check(machine, ledger, class, key, &decision.content).ok()?;
+    for asked in release.staged().filter(|_| terms.is_some()).into_iter().chain([release]) {
+        if !has_payloads(machine, entry, asked)? {
+            return Ok(None);
+        }
+    }
+    let key = ledger.trust.signer_of(release).map(|signer| signer.key);
+    let Some(key) = key.filter(|key| routine::check(machine, ledger, class, *key, &decision.content).is_ok()) else {
+        return Ok(None);
+    };
     let logged = ledger.state.log.recent().find(|record| record.describes(release)).cloned();
     let record = logged.unwrap_or_else(|| Record::new(release, Some(0), key, None));
-    Some(Publication {
+    Ok(Some(Publication {
         release: release.clone(),
         record,
         follows: Follows::Own,
         is_new: false,
         ends: None,
         trouble: None,
-    })
+    }))
 }
 
 /// Approvers are shown one bundle, so a panel must sign no other.

@@ -8,6 +8,7 @@ use crate::history::Source;
 use crate::replica::ledger::{Ledger, Standing, is_delegated};
 use crate::replica::machine::Machine;
 use crate::replica::{status, void};
+use crate::roots::revocation::has_payloads;
 use crate::roots::rotate;
 use crate::{IssuerError, Result};
 
@@ -33,6 +34,9 @@ pub(super) fn check(
     if ledger.state.restores.may_lack_release(class) {
         return Err(IssuerError::Restored(class.clone()));
     }
+    if buries_lost_revocation(machine, ledger, class, content)? {
+        return Err(IssuerError::SetBack(class.clone()));
+    }
     if rotate::is_newly_taken_back(ledger, class) {
         return Err(IssuerError::TakenBack(class.clone()));
     }
@@ -56,19 +60,31 @@ pub(super) fn revoked_before(ledger: &Ledger, class: &ClassName) -> Option<u32> 
     ledger.own(class).and_then(|(_, last)| last.lineage.revoked_before.filter(|it| is_true(last, it))).max(overruled_in)
 }
 
-/// Whether the publication starts the log of a class, as after a handover, with the very bundle that the class holds.
-fn repeats_what_was_heard(ledger: &Ledger, class: &ClassName, content: &Content) -> bool {
-    let is_kept = |winner: &Release| match content {
+/// Whether `content` would replace a revocation that only the spare remembers. A job's file may be from the same backup.
+fn buries_lost_revocation(machine: &Machine, ledger: &Ledger, class: &ClassName, content: &Content) -> Result<bool> {
+    let Some((entry, own)) = ledger.offered(class) else { return Ok(false) };
+    let is_set_back = ledger.state.restores.set_back.get(class) == Some(&entry.mark.id().version);
+    // A promotion or a halt takes its bundle from that very release.
+    let is_other = !matches!(content, Content::Promotion(_) | Content::General) && !keeps(content, own);
+    Ok(is_set_back && is_other && (own.retires || !has_payloads(machine, entry, own)?))
+}
+
+fn keeps(content: &Content, winner: &Release) -> bool {
+    match content {
         Content::Bundle(bundle) => !winner.retires && winner.sha256 == sha256(bundle),
         Content::Nothing | Content::EmptyForOpa(_) => winner.retires,
         Content::Earlier(_) | Content::Named(_) | Content::Staged(..) | Content::Promotion(_) | Content::General => {
             false
         }
-    };
+    }
+}
+
+/// Whether the publication starts the log of a class, as after a handover, with the very bundle that the class holds.
+fn repeats_what_was_heard(ledger: &Ledger, class: &ClassName, content: &Content) -> bool {
     ledger.state.history(class).last_logged().is_none()
         && ledger.standing(class) != Standing::Overtaken
         && status::conflict(ledger, class).is_none()
-        && ledger.winner(class).is_some_and(is_kept)
+        && ledger.winner(class).is_some_and(|winner| keeps(content, winner))
 }
 
 /// Whether the last revocation of keys left a class undecided, since another signer may have published it. A device of an
@@ -84,13 +100,13 @@ fn is_left_by_revocation(machine: &Machine, ledger: &Ledger, class: &ClassName) 
         && (was_delegated || is_only_heard || (decided_in.is_some() && machine.may_have_partner(&ledger.state)))
 }
 
-/// An epoch that ended without this log, in which its signer may have published the class.
+/// An epoch in which the signer may have published the class without this log.
 fn missed_epoch(ledger: &Ledger, class: &ClassName, key: PublicKey) -> Option<u32> {
     let (trust, rotations) = (&ledger.trust, &ledger.state.rotations);
     let published_in = ledger.own(class).map(|(_, own)| own.version.epoch());
     if is_delegates(trust, key) {
         // A delegate makes no rotation, and one that joins cannot tell whether its key has had another directory.
-        (1..trust.epoch()).find(|epoch| published_in.is_none() && void::lists(trust, *epoch, key, class))
+        (1..=trust.epoch()).find(|epoch| published_in.is_none() && void::lists(trust, *epoch, key, class))
     } else {
         let since = published_in.or(rotations.first().copied())?;
         (since..trust.epoch()).find(|epoch| !rotations.contains(&(epoch + 1)))

@@ -1,13 +1,13 @@
 //! Signing a scheduled bundle as a plain release once its date has come, for the devices that do not know of schedules.
 //! Nobody is watching then, so any doubt about the class holds it back.
 
-use driftcast_format::statement::{Audience, RolloutTerms};
+use driftcast_format::statement::{Audience, Release, RolloutTerms};
 use driftcast_format::{ClassName, Timestamp};
 
 use super::rollout::{self, RolloutRefusal};
 use super::{Content, Decision, Publication, Start};
 use crate::clock::Moment;
-use crate::replica::ledger::{Ledger, Standing};
+use crate::replica::ledger::{Ledger, Standing, is_delegated};
 use crate::replica::machine::Machine;
 use crate::replica::{status, suspicion};
 use crate::{IssuerError, Result};
@@ -49,6 +49,13 @@ fn schedules(ledger: &Ledger) -> impl Iterator<Item = (&ClassName, &RolloutTerms
     rollouts.filter(|(_, terms)| terms.audience.is_everyone())
 }
 
+/// Whether a schedule for everyone has taken effect, and no plain release will follow unasked. An operator's next decision
+/// then takes its bundle for the general one, as it would after that release.
+pub(super) fn has_lapsed(ledger: &Ledger, release: &Release, surely_come: Timestamp) -> bool {
+    is_delegated(ledger.trust.root(), &release.class)
+        && release.rollout_terms().is_some_and(|terms| rollout::is_due(terms, surely_come))
+}
+
 /// Fails unless the class's rollout is due, and surely still stands.
 pub(super) fn check(machine: &Machine, ledger: &Ledger, class: &ClassName, surely_come: Timestamp) -> Result<()> {
     let terms = ledger.in_force(class).and_then(|release| release.rollout_terms());
@@ -62,6 +69,8 @@ pub(super) fn check(machine: &Machine, ledger: &Ledger, class: &ClassName, surel
         RolloutRefusal::InDoubt("the class has a conflict")
     } else if !suspicion::suspected(ledger, &machine.stores).is_empty() {
         RolloutRefusal::InDoubt("this issuer's key has signed elsewhere")
+    } else if is_delegated(ledger.trust.root(), class) {
+        RolloutRefusal::OtherSigner
     } else {
         return Ok(());
     };

@@ -13,7 +13,6 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use driftcast_format::ClassName;
 use driftcast_store::Access;
-use driftcast_store::disk::temp_path;
 use serde::{Deserialize, Serialize};
 
 use super::machine::Machine;
@@ -21,6 +20,7 @@ use super::state::State;
 use crate::clock::{ClockReading, Moment};
 use crate::files::{self, Found};
 use crate::history::{Arrivals, History};
+use crate::tenure::Tenure;
 use crate::{IssuerError, Result};
 
 /// How closely a reader can find the tick of a store's clock. A writer waits this much longer.
@@ -53,14 +53,14 @@ fn read(machine: &Machine) -> Option<File> {
     )
 }
 
-/// The caller holds the directory's lock. Where this fails, so does the spare, which is reported.
-fn update(machine: &Machine, change: impl FnOnce(&mut File)) {
+/// Where this fails, so does the spare, which is reported.
+fn update(machine: &Machine, tenure: &Tenure<'_>, change: impl FnOnce(&mut File)) {
     let Some(old) = read(machine) else { return };
     let (mut new, path) = (old.clone(), machine.paths.arrivals());
     change(&mut new);
     if new != old {
-        let written = machine.disk.write(&temp_path(&path), files::encode(&new), Access::Public);
-        let _ = written.and_then(|()| machine.disk.rename(&temp_path(&path), &path));
+        let written = machine.disk.write(&tenure.draft(&path), files::encode(&new), Access::Public);
+        let _ = written.and_then(|()| tenure.place(&path));
     }
 }
 
@@ -86,14 +86,14 @@ fn by_both_clocks(state: &mut State, store_us: u64, change: impl Fn(&mut ByClass
     (state.arrivals, state.wall_arrivals) = (by_store, by_wall);
 }
 
-/// Comes before `next` replaces `held` in the directory or the spare. The caller holds the directory's lock.
-pub(crate) fn announce_here(machine: &Machine, held: &State, next: &State) {
-    update(machine, |file| announce(&mut file.classes, held, next));
+/// Comes before `next` replaces `held` in the directory or the spare.
+pub(crate) fn announce_here(machine: &Machine, tenure: &Tenure<'_>, held: &State, next: &State) {
+    update(machine, tenure, |file| announce(&mut file.classes, held, next));
 }
 
-/// Comes once `held` is committed. The caller holds the directory's lock.
-pub(crate) fn date_here(machine: &Machine, held: &State) {
-    update(machine, |file| date(&mut file.classes, held, Moment::now().us));
+/// Comes once `held` is committed.
+pub(crate) fn date_here(machine: &Machine, tenure: &Tenure<'_>, held: &State) {
+    update(machine, tenure, |file| date(&mut file.classes, held, Moment::now().us));
 }
 
 /// Prepares `next` to replace `stored` in the shared store.
@@ -107,9 +107,13 @@ pub(crate) fn announce_in_store(machine: &Machine, stored: &State, next: &mut St
 }
 
 fn store_clock(machine: &Machine) -> Option<ClockReading> {
-    let store = machine.stores.shared()?;
-    let saved = || read(machine)?.store.filter(|(address, _)| *address == store.address());
-    Some(store.clock()?.within(saved().map(|(_, clock)| clock)))
+    Some(machine.stores.shared()?.clock()?.within(saved_clock(machine)))
+}
+
+/// What this machine knew of the shared store's clock at its last decision.
+fn saved_clock(machine: &Machine) -> Option<ClockReading> {
+    let (store, (address, clock)) = (machine.stores.shared()?, read(machine)?.store?);
+    (address == store.address()).then_some(clock)
 }
 
 fn all_by_us(state: &State, class: &ClassName) -> Option<u64> {
@@ -139,7 +143,10 @@ pub(crate) fn conclude(machine: &Machine, classes: &[ClassName], meanwhile: impl
     });
     let (by_us, outcome) = (dated.map_err(IssuerError::into_cause)?, meanwhile());
     if let Some((address, clock)) = machine.shared_address().zip(store_clock(machine)) {
-        let _ = machine.lock().map(|_lock| update(machine, |file| file.store = Some((address, clock))));
+        let _ = machine.locked(|tenure| {
+            update(machine, tenure, |file| file.store = Some((address.clone(), clock)));
+            Ok(())
+        });
         let left_us = by_us.saturating_sub(clock.at(Moment::now()).earliest_us);
         sleep(Duration::from_micros(left_us).min(LONGEST_WAIT));
     }
@@ -154,8 +161,11 @@ pub(crate) struct Evidence {
     here: History,
     /// The shared store's first answer.
     stored: (History, Arrivals),
-    /// If that answer was slow, its dates by the wall clocks and when the command began by this machine's.
+    /// Its dates by the wall clocks, and when the command began by this machine's.
     by_wall: Option<(Arrivals, u64)>,
+    was_prompt: bool,
+    /// A time that the store's clock had reached by then, from an earlier reading, which no step since can have moved.
+    reached_us: Option<u64>,
 }
 
 impl Evidence {
@@ -164,11 +174,19 @@ impl Evidence {
         let of_class = |arrivals: &ByClass| arrivals.get(class).cloned().unwrap_or_default();
         let here = of_class(&read(machine).unwrap_or_default().classes).held_at(cached.history(class), began.us);
         let waited = began.elapsed();
-        let by_wall = stored
-            .filter(|_| waited > PROMPT_ANSWER)
-            .map(|stored| (of_class(&stored.wall_arrivals), wall_us().saturating_sub(waited.as_micros() as u64)));
+        let by_wall =
+            stored.map(|stored| (of_class(&stored.wall_arrivals), wall_us().saturating_sub(waited.as_micros() as u64)));
         let stored = stored.map(|stored| (stored.history(class).clone(), of_class(&stored.arrivals)));
-        Self { began, here, stored: stored.unwrap_or_default(), by_wall }
+        let earlier = saved_clock(machine).filter(|clock| clock.moment <= began);
+        let reached_us = earlier.map(|clock| clock.at(began).earliest_us);
+        Self {
+            began,
+            here,
+            stored: stored.unwrap_or_default(),
+            by_wall,
+            was_prompt: waited <= PROMPT_ANSWER,
+            reached_us,
+        }
     }
 
     /// What the operator could surely have seen. If the publication would fail for a decision that is dated too near
@@ -178,7 +196,15 @@ impl Evidence {
         let seen_at = |store_us| {
             let mut seen = arrivals.held_at(stored, store_us);
             if let Some((arrivals, began_us)) = &self.by_wall {
-                seen = arrivals.held_at(&seen, *began_us);
+                // Wall clocks differ, so after a prompt answer they only keep a routine release from replacing a revocation
+                // that a step of the store's clock may have made look old.
+                let by_wall = arrivals.held_at(&seen, *began_us).marks;
+                let old =
+                    self.reached_us.map(|then_us| self.stored.1.held_at(&seen, then_us).marks).unwrap_or_default();
+                seen.marks.retain(|mark, _| {
+                    by_wall.contains_key(mark)
+                        || (self.was_prompt && (is_urgent || !mark.is_urgent() || old.contains_key(mark)))
+                });
             }
             seen.merge(&self.here);
             seen

@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use driftcast_format::ClassName;
 use driftcast_format::statement::{Release, RootBody, Trust};
-use driftcast_store::Access;
 use serde::{Deserialize, Serialize};
 
 use super::machine::Machine;
@@ -44,11 +43,12 @@ fn name(root: &RootBody) -> String {
     hex::encode(root.heartbeat_key.0)
 }
 
-fn change(machine: &Machine, change: impl FnOnce(&mut Authored)) -> Result<()> {
-    let _lock = machine.lock()?;
-    let mut authored = read(machine);
-    change(&mut authored);
-    files::write_json(&*machine.disk, &machine.paths.authored(), &authored, Access::Public)
+fn change(machine: &Machine, change: impl Fn(&mut Authored)) -> Result<()> {
+    machine.locked(|tenure| {
+        let mut authored = read(machine);
+        change(&mut authored);
+        tenure.replace(&machine.paths.authored(), files::to_json(&authored))
+    })
 }
 
 /// Only this machine writes to a log that is in its directory.

@@ -10,8 +10,9 @@ use driftcast_format::{ClassName, Version};
 use super::ledger::Ledger;
 use crate::history::Mark;
 
-/// Each takes about six bytes of a release, which may be a revocation.
-const MAX_SIGNERS: usize = 8;
+/// Each takes about six bytes of a release, which may be a revocation. A root lists no more keys than this, so only a
+/// class whose delegates have been replaced has more signers. The longest silent then pass for unheard.
+const MAX_SIGNERS: usize = 16;
 
 /// What a new decision that `key` signs has heard of: all that the class's latest releases had, and those themselves.
 pub(crate) fn of_next(ledger: &Ledger, class: &ClassName, key: PublicKey) -> Awareness {
@@ -29,7 +30,7 @@ pub(crate) fn of_next(ledger: &Ledger, class: &ClassName, key: PublicKey) -> Awa
     let own = ledger.trust.root().release_keys.iter().find(|listed| listed.key == key).map(id);
     let mut signers: Vec<_> = latest.into_iter().filter(|(signer, _)| Some(*signer) != own).collect();
     signers.sort_by_key(|(_, urgent)| Reverse(*urgent));
-    through = signers.get(MAX_SIGNERS).map_or(through, |(_, urgent)| through.max(*urgent));
+    signers.truncate(MAX_SIGNERS);
     signers.retain(|(_, urgent)| *urgent > through);
     Awareness { through, signers }
 }

@@ -1,12 +1,15 @@
 //! How statements that were signed elsewhere join the state: from the fleet, or from a trust file.
 
 use driftcast_format::Version;
-use driftcast_format::statement::{HeartbeatBody, Release, ReleaseBody, ReleaseKey, Statement, Trust, TrustFile};
+use driftcast_format::statement::{
+    DecisionId, HeartbeatBody, Release, ReleaseBody, ReleaseKey, Statement, Trust, TrustFile,
+};
 
 use super::ledger::Ledger;
+use super::line::{Line, Record};
 use super::machine::Machine;
 use super::state::{Class, Entry, Files, Signed, State, signed_roots};
-use super::{awareness, suspicion, void};
+use super::{strays, suspicion, void};
 use crate::history::{Mark, Source};
 use crate::keys::Keyring;
 use crate::{IssuerError, Paths, Result};
@@ -23,20 +26,26 @@ pub(crate) fn learn_from_fleet(
     heartbeat: Option<&HeartbeatBody>,
 ) -> Result<()> {
     state.heartbeat = heartbeat.map_or(state.heartbeat, |heartbeat| heartbeat.counter.max(state.heartbeat));
+    state.suspicions.overheard_roots.extend(state.roots.len() as u32 + 1..=trust.epoch());
     state.extend_roots(&signed_roots(trust)).ok_or(IssuerError::OtherFleet(machine.paths.relay().data))?;
     // The node may not have been given the latest roots yet, and the decisions under them count all the same.
     let later = (state.roots.len() > trust.roots().len()).then(|| machine.trust_of(state)).transpose()?;
     let latest = later.as_ref().filter(|later| later.continues(trust)).unwrap_or(trust);
     let mut has_raised = false;
     for release in releases.iter().filter(|release| release.version.epoch() <= trust.epoch()) {
-        state.classes.get_mut(&release.class).into_iter().for_each(|class| note_stray(class, release));
+        state.classes.get_mut(&release.class).into_iter().for_each(|class| strays::note_late(class, latest, release));
         let (history, mark) = (state.history(&release.class), Mark::from(&**release));
         let (is_upheld, is_revoked) = (trust.upholds(release), void::is_revoked(state, trust, release));
         let is_spent = || {
             void::is_retired_invention(history)
                 && !Ledger::new(state.clone(), trust.clone()).classes.contains_key(&release.class)
         };
-        if !is_upheld && is_revoked && (history.is_empty_or_ended_by_stranger() || is_spent()) {
+        let is_delegates = trust.signer_of(release).is_some_and(|key| key.is_delegated());
+        // A root does not say whether it revoked the keys before it, so a rebuilt issuer must allow for that.
+        let mut overheard = state.suspicions.overheard_roots.difference(&state.rotations);
+        let may_be_revoked =
+            !is_delegates && state.restores.may_lack_anything() && overheard.any(|at| *at > release.version.epoch());
+        if !is_upheld && (is_revoked || may_be_revoked) && (history.is_empty_or_ended_by_stranger() || is_spent()) {
             if !release.retires || release.rollout.is_some() {
                 state.suspicions.note_leftover(&release.class);
             }
@@ -44,7 +53,6 @@ pub(crate) fn learn_from_fleet(
         }
         // Only a delegate or a restore explains a class that the issuer never knew, and a replaced key must not make one up.
         // But a copy of the issuer may have revoked something in it, which the class's first routine release would undo.
-        let is_delegates = trust.signer_of(release).is_some_and(|key| key.is_delegated());
         if history.marks.is_empty()
             && !is_upheld
             && !is_delegates
@@ -61,6 +69,9 @@ pub(crate) fn learn_from_fleet(
             continue;
         }
         let is_news = !history.knows(&mark);
+        if !is_news && state.shortcuts.has(release) {
+            continue;
+        }
         let is_above_all = history.marks.last_key_value().is_some_and(|(it, _)| it.rank.version < release.version);
         // A spare of format 1 records only the version of what it has signed.
         let is_in_spare = history
@@ -73,7 +84,9 @@ pub(crate) fn learn_from_fleet(
             None if !is_upheld && is_above_all && is_delegates_log(state, trust, &keyring) => continue,
             None => Source::Colleague,
             Some(_) if is_in_spare => Source::Forgotten,
-            Some(key) if known != Some(Source::Stranger) && may_be_forgotten(state, release, key) => Source::Forgotten,
+            Some(key) if known != Some(Source::Stranger) && may_be_forgotten(machine, state, release, key) => {
+                Source::Forgotten
+            }
             Some(key) => {
                 // Also if later decisions hide it, since the key is stolen all the same.
                 has_raised |= is_upheld && state.suspicions.raise(release, key.key);
@@ -87,8 +100,8 @@ pub(crate) fn learn_from_fleet(
             state.suspicions.late_classes.insert(release.class.clone());
         }
         let hidden = hidden_since_restore(state, release).filter(|_| source == Source::Forgotten);
-        add(state, trust, release, source);
-        state.classes.entry(release.class.clone()).or_default().history.strays.extend(hidden.as_ref().map(Mark::id));
+        add(state, latest, release, source);
+        state.classes.entry(release.class.clone()).or_default().history.note_strays(hidden.as_ref().map(Mark::id));
     }
     if has_raised {
         suspicion::review(state, &machine.trust_of(state)?, &machine.stores);
@@ -120,29 +133,6 @@ pub(crate) fn learn_of_twin(state: &mut State, root: &Statement) {
     state.twin_roots.note(Signed(root.clone()));
 }
 
-/// Keeps a gap in the history from hiding a release that the latest statements show to have been forgotten.
-fn note_stray(class: &mut Class, release: &Release) {
-    let mark = Mark::from(&**release);
-    let signed = |head: &Mark| ReleaseBody::unverified(&class.entry(head)?.release.0).ok();
-    if class.history.hides_stray(&mark, |head| signed(head).is_some_and(|head| head.overlooks(release))) {
-        class.history.strays.insert(mark.id());
-    }
-}
-
-/// Keeps a gap from hiding the log's own revocation, if the other signers of a delegated class say that they had not
-/// heard of it.
-fn note_unheard(class: &mut Class, trust: &Trust, own: &Mark) {
-    let signed = |mark: &Mark| trust.verify_release(&class.entry(mark)?.release.0).ok();
-    let overlooks = |head: &Mark| {
-        class.history.marks[head] == Source::Colleague
-            && signed(head).zip(signed(own)).is_some_and(|(head, own)| awareness::is_unaware(trust, &head, &own))
-    };
-    let shares_urgent = |(mark, source): (&Mark, &Source)| *source != Source::Log && mark.urgent() == own.urgent();
-    if class.history.hides_stray(own, overlooks) && !class.history.marks.iter().any(shares_urgent) {
-        class.history.strays.insert(own.id());
-    }
-}
-
 /// Whether the operator has already gone back to publishing since the restore that could explain a release.
 fn is_late(state: &State, release: &Release) -> bool {
     let restores = &state.restores;
@@ -150,7 +140,7 @@ fn is_late(state: &State, release: &Release) -> bool {
 }
 
 /// Whether this issuer may have signed a release that its log lacks.
-fn may_be_forgotten(state: &State, release: &Release, key: &ReleaseKey) -> bool {
+fn may_be_forgotten(machine: &Machine, state: &State, release: &Release, key: &ReleaseKey) -> bool {
     let (restores, history, epoch) = (&state.restores, state.history(&release.class), release.version.epoch());
     let is_delegated = key.is_delegated();
     // Each rotation makes the issuer a new key.
@@ -165,7 +155,28 @@ fn may_be_forgotten(state: &State, release: &Release, key: &ReleaseKey) -> bool 
         && hidden_since_restore(state, release).is_none();
     !is_key_from_after_restores
         && (restores.may_lack_release(&release.class)
-            || ((restores.may_lack_anything() || is_from_before_joining) && !knows_own))
+            || ((restores.may_lack_anything() || is_from_before_joining)
+                && !knows_own
+                && !follows_restores(machine, state, release)))
+}
+
+/// Whether a release names a decision that was logged after the last restore, or hands on that one's blind spot.
+fn follows_restores(machine: &Machine, state: &State, release: &Release) -> bool {
+    let mark = Mark::from(&**release);
+    let is_followed = |line: &Line| {
+        let Record { class, version, sha256, resigned, .. } = &line.record;
+        let id = DecisionId { version: *version, content: [sha256[0], sha256[1]] };
+        (*class == release.class && !resigned)
+            && line.attestation.as_ref().is_some_and(|it| it.restores as usize == state.restores.found.len())
+            && (mark.parents().any(|parent| *parent == id)
+                || release
+                    .lineage
+                    .blind_spots
+                    .iter()
+                    .any(|spot| spot.before == *version && *version < mark.id().version))
+    };
+    state.log.recent_lines().iter().any(is_followed)
+        || state.log.read_pages(&machine.stores).iter().flatten().flatten().flatten().any(is_followed)
 }
 
 /// The log's decision since a restore, if a release passes for its heir only by a gap, as one does that a fast clock
@@ -199,10 +210,10 @@ pub(crate) fn learn_from_file(state: &mut State, file: &TrustFile, keys: Keys<'_
 
 fn add(state: &mut State, trust: &Trust, release: &Release, source: Source) {
     let class = state.classes.entry(release.class.clone()).or_default();
-    // Only the first release to replace it can tell. Its successors may be by a signer that came later.
-    let own = class.history.last_logged().filter(|own| class.history.heads().iter().any(|head| head.id() == own.id()));
-    class.add(Entry::new(release, Files::new()), source);
-    own.into_iter().for_each(|own| note_unheard(class, trust, &own));
+    let (entry, mut heard) = (Entry::new(release, Files::new()), Class::default());
+    heard.add(entry.clone(), source);
+    strays::note_hidden(class, &heard, || Some(trust.clone()));
+    class.add(entry, source);
 }
 
 /// The key that signed a release, if all that it signs belongs in this state's log.

@@ -5,16 +5,15 @@
 //! before that, since only the spare would outlive a restored backup, so its files get their room first. A machine that
 //! is cut off from its shared store swaps its spare instead.
 
-use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use driftcast_format::statement::Trust;
-use driftcast_format::{Timestamp, sha256};
-use driftcast_store::{Disk, Lock};
+use driftcast_format::statement::{PublicKey, Release, Trust};
+use driftcast_format::{ClassName, Timestamp, Version, sha256};
+use driftcast_store::Disk;
 
 use super::attestation::Note;
-use super::ledger::Ledger;
+use super::ledger::{Ledger, is_delegated};
 use super::precedence::Precedence;
 use super::shelf::Shelf;
 use super::state::{State, statements};
@@ -27,7 +26,8 @@ use crate::files::{self, Found};
 use crate::history::{Lane, MachineId};
 use crate::keys::Keyring;
 use crate::store::{Head, Store};
-use crate::{IssuerError, Paths, Result, lock};
+use crate::tenure::Tenure;
+use crate::{Consent, IssuerError, Paths, Result};
 
 /// A write may fail for want of a reply, so it is tried again, after a look at whether it was made.
 const MAX_FAILED_WRITES: u32 = 3;
@@ -47,6 +47,7 @@ pub(crate) struct Machine {
     pub name: Option<String>,
     /// The operator's reason for whatever it logs.
     pub log_note: Option<Note>,
+    pub consent: Consent,
     /// Whether a read leaves every file as it is, even one of an earlier format.
     pub only_looks: bool,
     /// Tells the restores that this run of the program finds from those that others do.
@@ -61,7 +62,7 @@ struct Reading {
     stored: Option<State>,
     /// What the spare held.
     kept: Option<State>,
-    /// Whether the spare is the file that this machine wrote.
+    /// Whether the spare is the file that this machine wrote, and the directory has not gone on without it.
     is_spare_sound: bool,
     /// Whether both of its copies are also up to date in every other respect.
     is_spare_whole: bool,
@@ -121,7 +122,7 @@ impl Machine {
                 && !has_written
                 && self.stores.shared().is_some()
                 && state != reading.state
-                && let Some(error) = self.check_spare(&state).err().filter(is_full_disk)
+                && let Some(error) = self.check_spare(&state).err().filter(IssuerError::is_full_disk)
             {
                 return Err(error);
             }
@@ -146,7 +147,7 @@ impl Machine {
             }
             let is_recorded = self.stores.is_cut_off || (reading.is_spare_whole && is_recorded(&state));
             return match if is_recorded { Ok(()) } else { self.record(&state) } {
-                Err(error) if self.stores.shared().is_none() || (needs_room && is_full_disk(&error)) => {
+                Err(error) if self.stores.shared().is_none() || (needs_room && error.is_full_disk()) => {
                     Err(unfinished(error, has_written))
                 }
                 _ => Ok(outcome),
@@ -241,6 +242,15 @@ impl Machine {
         }
     }
 
+    /// The version of a decision that `key` signs, from `lowest` on. The signers of a delegated class may not have heard
+    /// each other, so each key keeps to a lane of its own.
+    pub fn version_from(&self, ledger: &Ledger, class: &ClassName, key: PublicKey, lowest: Version) -> Option<Version> {
+        let root = ledger.trust.root();
+        let may_collide = is_delegated(root, class) && !self.stores.is_cut_off;
+        let place = root.release_keys.iter().position(|listed| listed.key == key).filter(|_| may_collide);
+        place.map_or_else(|| self.lane(&ledger.state), Lane::Signer).from(lowest)
+    }
+
     /// Gives this machine a [lane](Lane) of versions in the shared store. A machine without a name is only being set
     /// up, and gets none.
     pub fn claim_lane(&self, state: &mut State) {
@@ -252,6 +262,13 @@ impl Machine {
     /// Whether another machine may use the shared store, and so may have published without it.
     pub fn may_have_partner(&self, state: &State) -> bool {
         self.stores.remote.is_some() && !state.lanes.holders().eq([self.id()])
+    }
+
+    /// Whether the fleet may have a later decision than `release` that is unknown here.
+    pub fn may_lack_successor(&self, ledger: &Ledger, release: &Release) -> bool {
+        self.stores.is_cut_off
+            || ledger.may_be_superseded(&release.class, release)
+            || is_delegated(ledger.trust.root(), &release.class)
     }
 
     /// Tells this machine from others by its name and its directory's identity. Neither is enough alone, since
@@ -297,17 +314,25 @@ impl Machine {
     /// Reads the spare before the store, so a spare that is ahead shows a store that was set back, and not a race.
     fn gather(&self) -> Result<Reading> {
         let (disk, paths, stores) = (&*self.disk, &self.paths, &self.stores);
-        let lock = self.lock()?;
-        let (spare, handed_out) = (spare::read(disk, paths)?, disk.read_if_present(&paths.trust()).at(paths.trust())?);
-        let _lock = stores.shared().is_none().then_some(lock);
-        let head = if stores.is_cut_off { None } else { stores.main().head()? };
+        let (spare, handed_out, own_head) = self.locked(|tenure| {
+            let (spare, handed_out) =
+                (spare::read(disk, paths)?, disk.read_if_present(&paths.trust()).at(paths.trust())?);
+            let own_head = if stores.remote.is_none() { stores.local.head()? } else { None };
+            tenure.check().at(&paths.dir).map(|()| (spare, handed_out, own_head))
+        })?;
+        let head = stores.shared().map_or(Ok(own_head), Store::head)?;
         let stored = read_head(head.as_ref(), stores.main())?;
         if let Found::Intact(State { moved_to: Some(address), .. }) = &stored {
             return Err(IssuerError::Moved(address.clone()));
         }
 
         let is_spare_lost = matches!(spare.state, Found::Nothing);
-        let is_spare_sound = matches!(spare.state, Found::Intact(_)) && !spare.is_copy;
+        let is_spare_sound = match (&spare.state, &stored) {
+            (Found::Intact(kept), Found::Intact(stored)) if stores.remote.is_none() && kept.was_left_by(stored) => {
+                false
+            }
+            (kept, _) => matches!(kept, Found::Intact(_)) && !spare.is_copy,
+        };
         let (stored, kept, is_migrated) = match (stored, spare.state) {
             (Found::Intact(stored), kept) => (Some(stored), kept.intact(), false),
             _ if stores.shared().is_some() => return Err(IssuerError::NoState(stores.main().address())),
@@ -341,6 +366,9 @@ impl Machine {
         } else if is_restored {
             state.restores.notice();
         }
+        if let (None, Some(kept)) = (&stores.remote, &kept) {
+            kept.urgent_beyond(stored.as_ref()).for_each(|(class, last)| state.restores.note_set_back(class, last));
+        }
         let is_spare_whole = spare.is_whole && (stores.remote.is_none() || spare.address.is_some());
         Ok(Reading { state, head, stored, kept, is_spare_sound, is_spare_whole, is_migrated })
     }
@@ -353,12 +381,13 @@ impl Machine {
     /// Swaps in `state`, unless it is there already. `turn` lasts over the retries.
     fn write(&self, reading: &Reading, state: &mut State, turn: &mut Option<Turn>) -> Result<Write> {
         if self.stores.is_cut_off {
-            let _lock = self.lock()?;
-            let is_unchanged = spare::read(&*self.disk, &self.paths)?.state.intact() == reading.kept;
-            if is_unchanged && reading.kept.as_ref() != Some(state) {
-                self.write_spare(&reading.state, state, self.shared_address())?;
-            }
-            return Ok(if is_unchanged { Write::Recorded } else { Write::Lost });
+            return self.locked(|tenure| {
+                let is_unchanged = spare::read(&*self.disk, &self.paths)?.state.intact() == reading.kept;
+                if is_unchanged && reading.kept.as_ref() != Some(state) {
+                    self.write_spare(tenure, &reading.state, state, self.shared_address())?;
+                }
+                Ok(if is_unchanged { Write::Recorded } else { Write::Lost })
+            });
         }
         if reading.stored.as_ref() == Some(state) {
             // A process that was killed may have left a rename that can be seen but is not durable.
@@ -375,12 +404,14 @@ impl Machine {
         }
         if let Some(page) = next.log.turn_page() {
             // Racing writers turn the same page, and in a directory one must not replace it under the other.
-            let _lock = self.stores.shared().is_none().then(|| self.lock()).transpose()?;
-            self.stores.save_page(page)?;
+            match self.stores.shared() {
+                None => self.locked(|_| self.stores.save_page(page.clone()))?,
+                Some(_) => self.stores.save_page(page)?,
+            }
         }
         next.generation = next.generation.saturating_add(1);
         let Some(shared) = self.stores.shared() else {
-            let written = self.write_here(reading, &next)?;
+            let written = self.locked(|tenure| self.write_here(tenure, reading, &next))?;
             if matches!(written, Write::Recorded) {
                 *state = next;
             }
@@ -394,22 +425,21 @@ impl Machine {
 
     /// Swaps `next` into the directory and the spare. Once the head has it, the change cannot be refused any more, so
     /// all that needs room comes first.
-    fn write_here(&self, reading: &Reading, next: &State) -> Result<Write> {
-        let _lock = self.lock()?;
+    fn write_here(&self, tenure: &Tenure<'_>, reading: &Reading, next: &State) -> Result<Write> {
         if self.stores.local.head()? != reading.head {
             return Ok(Write::Lost);
         }
-        let drafted = self.next_spare(next).and_then(|(_, merged, address)| {
-            Ok((spare::Draft::save(&*self.disk, &self.paths, &merged, address)?, merged))
-        });
+        let drafted = self
+            .next_spare(next)
+            .and_then(|(_, merged, address)| Ok((spare::Draft::save(tenure, &self.paths, &merged, address)?, merged)));
         let (draft, merged) = match drafted {
             Ok(drafted) => drafted,
-            Err(error) => return Ok(Write::Refused(error)),
+            Err(error) => return tenure.check().at(&self.paths.dir).map(|()| Write::Refused(error)),
         };
-        arrivals::announce_here(self, &reading.state, next);
-        self.stores.local.replace_head(next.to_bytes())?;
+        arrivals::announce_here(self, tenure, &reading.state, next);
+        self.stores.local.replace_head(tenure, next.to_bytes())?;
         draft.place()?;
-        arrivals::date_here(self, &merged);
+        arrivals::date_here(self, tenure, &merged);
         Ok(Write::Recorded)
     }
 
@@ -430,16 +460,16 @@ impl Machine {
 
     /// Fails if the spare has no room for `state`. The room cannot be held, since that takes the lock.
     fn check_spare(&self, state: &State) -> Result<()> {
-        let _lock = self.lock()?;
-        spare::Draft::save(&*self.disk, &self.paths, state, self.shared_address()).map(drop)
+        self.locked(|tenure| spare::Draft::save(tenure, &self.paths, state, self.shared_address()).map(drop))
     }
 
     /// Brings the spare up to `state`.
     pub fn record(&self, state: &State) -> Result<()> {
-        let _lock = self.lock()?;
-        let (kept, merged, address) = self.next_spare(state)?;
-        // A directory has had all of it already.
-        self.write_spare(if self.stores.remote.is_some() { &kept } else { &merged }, &merged, address)
+        self.locked(|tenure| {
+            let (kept, merged, address) = self.next_spare(state)?;
+            // A directory has had all of it already.
+            self.write_spare(tenure, if self.stores.remote.is_some() { &kept } else { &merged }, &merged, address)
+        })
     }
 
     /// What the spare holds, that merged with `state`, and the address to keep. The caller holds the directory's lock.
@@ -455,25 +485,31 @@ impl Machine {
     }
 
     /// Writes `state` to the spare. `held` is what the machine had before, so that only new decisions count as arriving
-    /// now. The caller holds the directory's lock.
-    fn write_spare(&self, held: &State, state: &State, address: Option<String>) -> Result<()> {
-        arrivals::announce_here(self, held, state);
-        spare::write(&*self.disk, &self.paths, state, address)?;
-        arrivals::date_here(self, state);
+    /// now.
+    fn write_spare(&self, tenure: &Tenure<'_>, held: &State, state: &State, address: Option<String>) -> Result<()> {
+        arrivals::announce_here(self, tenure, held, state);
+        spare::write(tenure, &self.paths, state, address)?;
+        arrivals::date_here(self, tenure, state);
         Ok(())
     }
 
     /// Brings the trust file up to the ledger.
     pub fn hand_out(&self, ledger: &Ledger) -> Result<()> {
-        let _lock = self.lock()?;
-        // Whoever committed a decision may have been killed before dating it.
-        arrivals::date_here(self, &ledger.state);
-        trust_file::update(&*self.disk, &self.paths, ledger)
+        Tenure::start_leasing(&*self.disk, &self.paths);
+        self.locked(|tenure| {
+            // Whoever committed a decision may have been killed before dating it.
+            arrivals::date_here(self, tenure, &ledger.state);
+            trust_file::update(tenure, &self.paths, ledger)
+        })
     }
 
     /// Guards the spare, the trust file and a directory's head. It is never held while a shared store is asked.
-    pub fn lock(&self) -> Result<Lock> {
-        lock::take(&*self.disk, &self.paths.dir)
+    pub fn locked<T>(&self, work: impl FnMut(&Tenure<'_>) -> Result<T>) -> Result<T> {
+        Tenure::run(&*self.disk, &self.paths, work)
+    }
+
+    pub fn lock_firmly(&self) -> Result<Tenure<'_>> {
+        Tenure::firm(&*self.disk, &self.paths.dir)
     }
 
     pub fn keyring(&self) -> Result<Keyring> {
@@ -487,10 +523,6 @@ impl Machine {
     fn other_fleet(&self) -> IssuerError {
         IssuerError::OtherFleet(self.paths.floor.clone())
     }
-}
-
-fn is_full_disk(error: &IssuerError) -> bool {
-    matches!(error, IssuerError::Io { cause, .. } if matches!(cause.kind(), StorageFull | QuotaExceeded))
 }
 
 pub(crate) fn read_head(head: Option<&Head>, store: &dyn Store) -> Result<Found<State>> {

@@ -6,7 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, RandomState};
 
-use driftcast_format::ClassName;
+use driftcast_format::statement::ReleaseBody;
+use driftcast_format::{ClassName, Version};
 use serde::{Deserialize, Serialize};
 
 /// A spare that cannot be written is found lost at every read.
@@ -28,6 +29,9 @@ pub(crate) struct Restores {
     /// The latest epoch in which a restored issuer without a shared store has heard a heartbeat of one that has.
     #[serde(default)]
     pub shared_in: u32,
+    /// The last decision of each class that the spare had, when the directory went back to before a revocation of it.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub set_back: BTreeMap<ClassName, Version>,
 }
 
 /// An id need only differ from every other, and nothing that is left of the state can make it.
@@ -61,7 +65,13 @@ impl Restores {
         self.heard.extend(other.heard);
         self.rotated.extend(other.rotated);
         self.shared_in = self.shared_in.max(other.shared_in);
+        other.set_back.into_iter().for_each(|(class, decision)| self.note_set_back(class, decision));
         other.published.into_iter().for_each(|(class, ids)| self.published.entry(class).or_default().extend(ids));
+    }
+
+    pub fn note_set_back(&mut self, class: ClassName, decision: Version) {
+        let known = self.set_back.entry(class).or_default();
+        *known = decision.max(*known);
     }
 
     pub fn resume(&mut self) {
@@ -76,8 +86,9 @@ impl Restores {
         self.rotated.clone_from(&self.found);
     }
 
-    pub fn note_publication(&mut self, class: &ClassName) {
-        if self.may_lack_release(class) {
+    /// A halt or a rollback that gives way to a forgotten revocation does not answer for it.
+    pub fn note_publication(&mut self, ReleaseBody { class, version, urgent, .. }: &ReleaseBody) {
+        if self.may_lack_release(class) && urgent == version {
             self.published.insert(class.clone(), self.found.clone());
         }
     }

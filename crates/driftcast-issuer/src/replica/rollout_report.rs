@@ -27,7 +27,8 @@ pub struct RolloutReport {
 }
 
 impl RolloutReport {
-    pub(crate) fn of(general: &ReleaseBody) -> Option<Self> {
+    /// `None` if the release stages nothing.
+    pub fn of(general: &ReleaseBody) -> Option<Self> {
         let (terms, staged) = (&general.rollout.as_ref()?.terms, general.staged_body()?);
         Some(Self {
             version: staged.version,

@@ -11,7 +11,7 @@ use std::sync::Mutex;
 
 use driftcast_format::payload::PayloadSpec;
 use driftcast_format::statement::{Release, ReleaseBody, Trust};
-use driftcast_format::{Bytes, ClassName, sha256};
+use driftcast_format::{Bytes, ClassName, Version, sha256};
 use driftcast_store::{locked, sealed};
 use serde::{Deserialize, Serialize};
 
@@ -150,6 +150,11 @@ impl<'a> Shelf<'a> {
         Ok(self)
     }
 
+    /// An entry by which the payloads of one of [`Self::releases`] can be read.
+    pub fn entry_of(&self, release: &Release) -> Entry {
+        Entry::new(release, self.files.clone())
+    }
+
     /// The name in the store of a file on this shelf.
     pub fn locate(&self, name: &str) -> Option<String> {
         self.files.get(name).map(|number| stored_name(self.class, name, *number))
@@ -207,7 +212,7 @@ impl<'a> Shelf<'a> {
         let kept = releases.iter().take(KEPT_VERSIONS - 1).enumerate().take_while(fits);
         let mut kept: Vec<_> = kept.map(|(_, release)| release).collect();
         // However many releases follow a revocation, it stays the shortest way to its decision.
-        kept.extend(releases[kept.len()..].iter().find(|release| release.decision() == body.urgent));
+        kept.extend(revocation(releases, body.urgent).filter(|release| !kept.contains(release)));
         let held = |name: String| self.files.get(&name).map(|number| (name, *number));
         let earlier = Earlier {
             releases: kept.iter().map(|release| Signed(release.statement().clone())).collect(),
@@ -286,6 +291,12 @@ impl<'a> Shelf<'a> {
             None => name.ends_with(CROWN),
         }
     }
+}
+
+/// The urgent decision that a release with this `urgent` version includes last. One that has won a conflict takes over its
+/// rival's urgent version, if that is higher, and is signed again above it.
+pub(crate) fn revocation(releases: &[Release], urgent: Version) -> Option<&Release> {
+    releases.iter().filter(|it| it.urgent == urgent && it.is_urgent_decision()).max_by_key(|it| it.decision())
 }
 
 /// The first stays first. The others follow newest first, with one release of each decision.

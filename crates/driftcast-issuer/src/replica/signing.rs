@@ -11,13 +11,18 @@ use super::ledger::Ledger;
 use super::line::Record;
 use super::machine::Machine;
 use super::state::{Entry, Files, State};
-use super::{authorship, proof};
+use super::{authorship, proof, shortcuts};
 use crate::history::{Mark, Source};
 use crate::keys::Key;
+use crate::publish::permit::{self, Intent, Permit, authorise};
 use crate::stamp::stamp;
 use crate::{IssuerError, Result};
 
-pub(crate) fn release_key(machine: &Machine, root: &RootBody, class: &ClassName) -> Result<Key> {
+pub(crate) fn release_key(machine: &Machine, trust: &Trust, class: &ClassName) -> Result<Key> {
+    let root = trust.root();
+    if trust.lost_panel_of(root, class.as_str()).is_some() {
+        return Err(IssuerError::LostPanel(class.clone()));
+    }
     if let Some((.., panel)) = root.panel_of(class) {
         return Err(IssuerError::NeedsApproval { class: class.clone(), threshold: panel.threshold });
     }
@@ -40,8 +45,8 @@ pub(crate) fn attesting_key(machine: &Machine, root: &RootBody) -> Result<Key> {
     root.release_keys.iter().find_map(|listed| keyring.get(listed.key).cloned()).ok_or_else(no_key)
 }
 
-pub(crate) fn sign(machine: &Machine, body: &ReleaseBody, trust: &Trust, key: &Key) -> Result<Release> {
-    let statement = stamp(Unstamped::release(body, trust, key, machine.mtu)?, trust.root().stamp_bits)?;
+pub(crate) fn sign(machine: &Machine, permit: &Permit<'_>, trust: &Trust, key: &Key) -> Result<Release> {
+    let statement = stamp(Unstamped::release(permit.body(), trust, key, machine.mtu)?, trust.root().stamp_bits)?;
     Ok(trust.verify_release(&statement)?)
 }
 
@@ -80,13 +85,33 @@ impl<'a> Repeater<'a> {
     }
 
     /// Signs `body`, and enters it in `state` with the files of the release that it was made from.
-    pub fn repeat(&mut self, state: &mut State, trust: &Trust, body: &ReleaseBody, files: &Files) -> Result<Record> {
-        let key = release_key(self.machine, trust.root(), &body.class)?;
+    pub fn repeat(
+        &mut self,
+        state: &mut State,
+        trust: &Trust,
+        (ledger, intent): (&Ledger, Intent<'_>),
+        body: &ReleaseBody,
+        files: &Files,
+    ) -> Result<Record> {
+        let (release, record) = self.sign_and_log(state, trust, (ledger, intent), body)?;
+        state.classes.entry(body.class.clone()).or_default().add(Entry::new(&release, files.clone()), Source::Log);
+        Ok(record)
+    }
+
+    fn sign_and_log(
+        &mut self,
+        state: &mut State,
+        trust: &Trust,
+        (ledger, intent): (&Ledger, Intent<'_>),
+        body: &ReleaseBody,
+    ) -> Result<(Release, Record)> {
+        let key = release_key(self.machine, trust, &body.class)?;
         let lineage = Lineage { is_attested: true, ..body.lineage.clone() };
         let body = &ReleaseBody { lineage, ..body.clone() };
+        let permit = authorise(self.machine, ledger, intent, body)?;
         let release = match self.signed.iter().find(|release| ***release == *body) {
             Some(release) => release.clone(),
-            None => sign(self.machine, body, trust, &key).inspect(|release| self.signed.push(release.clone()))?,
+            None => sign(self.machine, &permit, trust, &key).inspect(|release| self.signed.push(release.clone()))?,
         };
         let record =
             Record { resigned: true, ..Record::new(body, Some(0), key.public(), self.machine.name.as_deref()) };
@@ -95,8 +120,7 @@ impl<'a> Repeater<'a> {
             Some(count) => *count += 1,
             None => self.attester.sign(state, trust, &key, 1)?,
         }
-        state.classes.entry(body.class.clone()).or_default().add(Entry::new(&release, files.clone()), Source::Log);
-        Ok(record)
+        Ok((release, record))
     }
 
     /// Signs each winner again that devices would refuse as it is. One whose key is elsewhere is left to that machine.
@@ -109,16 +133,53 @@ impl<'a> Repeater<'a> {
                 continue;
             }
             let Mark { rank, lineage, .. } = renewal;
-            let lineage = Lineage { replaces: lineage.replaces, restates: lineage.restates, ..own.lineage.clone() };
-            let Some(version) = self.machine.lane(state).from(rank.version) else { continue };
+            let mut lineage = Lineage { replaces: lineage.replaces, restates: lineage.restates, ..own.lineage.clone() };
+            if rank.decision.epoch() > own.decision().epoch() {
+                // Devices would otherwise take it for the operator's word against every revocation under an earlier root.
+                lineage.revoked_before = lineage.revoked_before.or(permit::nothing_revoked(rank.urgent, rank.decision));
+            }
+            let lane = self.machine.lane(state);
+            let Some(lowest) = lane.from(rank.version) else { continue };
+            // The shortcut takes the lower version, so that its holders go on to the winner.
+            let next = lane.from(Version(lowest.0 + 1)).filter(|next| next.epoch() == lowest.epoch());
+            let shortcut = next
+                .filter(|_| !ledger.trust.upholds(own))
+                .and_then(|_| shortcuts::to_carry(&self.machine.stores, &ledger, entry, own));
+            let version = next.filter(|_| shortcut.is_some()).unwrap_or(lowest);
             let repeats = Some(rank.decision).filter(|decision| *decision != version);
             let body = ReleaseBody { version, urgent: rank.urgent, repeats, lineage, ..(**own).clone() };
-            match self.repeat(state, &ledger.trust, &body, &entry.files) {
-                Err(IssuerError::NoKey { .. } | IssuerError::NeedsApproval { .. } | IssuerError::UnlistedClass(_)) => {}
+            let mut sign_both = || {
+                if let Some(shortcut) = &shortcut {
+                    records.push(self.repeat_shortcut(state, &ledger, shortcut, lowest)?);
+                }
+                self.repeat(state, &ledger.trust, (&ledger, Intent::Renewal(own)), &body, &entry.files)
+            };
+            match sign_both() {
+                Err(
+                    IssuerError::NoKey { .. }
+                    | IssuerError::NeedsApproval { .. }
+                    | IssuerError::LostPanel(_)
+                    | IssuerError::UnlistedClass(_),
+                ) => {}
                 record => records.push(record?),
             }
         }
         Ok(records)
+    }
+
+    /// It keeps its decision, so a device that has had any later one refuses it.
+    fn repeat_shortcut(
+        &mut self,
+        state: &mut State,
+        ledger: &Ledger,
+        old: &Release,
+        version: Version,
+    ) -> Result<Record> {
+        let lineage = Lineage { is_superseded: true, ..old.lineage.clone() };
+        let body = ReleaseBody { version, repeats: Some(old.decision()), lineage, ..(**old).clone() };
+        let (release, record) = self.sign_and_log(state, &ledger.trust, (ledger, Intent::Renewal(old)), &body)?;
+        state.shortcuts.insert(&release);
+        Ok(record)
     }
 }
 

@@ -7,14 +7,15 @@
 use std::io;
 use std::path::Path;
 
-use driftcast_store::disk::{if_present, temp_path};
+use driftcast_store::disk::if_present;
 use driftcast_store::{Access, Disk};
 use serde::{Deserialize, Serialize};
 
-use super::format2;
 use super::state::State;
+use super::{format2, owner};
 use crate::error::At;
 use crate::files::{self, Found};
+use crate::tenure::Tenure;
 use crate::{Paths, Result};
 
 #[derive(Serialize, Deserialize)]
@@ -44,6 +45,7 @@ pub(crate) struct Spare {
 pub(crate) fn read(disk: &dyn Disk, paths: &Paths) -> Result<Spare> {
     // A process that was killed may have left a rename that can be seen but is not durable.
     if_present(disk.sync_dir(&paths.floor)).at(&paths.floor)?;
+    owner::check(disk, paths)?;
     let [first, second] = paths.spare_copies().map(|path| match disk.read_if_present(&path) {
         Ok(bytes) => Ok(Ok((files::decode::<File<State>, File<format2::State>>(bytes.as_ref(), &path)?, path))),
         Err(error) => Ok(Err(error).at(path)),
@@ -66,42 +68,41 @@ pub(crate) fn read(disk: &dyn Disk, paths: &Paths) -> Result<Spare> {
     })
 }
 
-/// The caller holds the directory's lock.
-pub(crate) fn write(disk: &dyn Disk, paths: &Paths, state: &State, address: Option<String>) -> Result<()> {
-    Draft::save(disk, paths, state, address)?.place()
+pub(crate) fn write(tenure: &Tenure<'_>, paths: &Paths, state: &State, address: Option<String>) -> Result<()> {
+    Draft::save(tenure, paths, state, address)?.place()
 }
 
 /// The spare's next files, which have their room on the disk. They are removed unless they are placed.
 pub(crate) struct Draft<'a> {
-    disk: &'a dyn Disk,
+    tenure: &'a Tenure<'a>,
     paths: &'a Paths,
     is_placed: bool,
 }
 
 impl<'a> Draft<'a> {
-    /// The caller holds the directory's lock for as long as it has the draft.
-    pub fn save(disk: &'a dyn Disk, paths: &'a Paths, state: &State, address: Option<String>) -> Result<Self> {
-        disk.create_dir_all(&paths.floor, Access::Public).at(&paths.floor)?;
-        let draft = Self { disk, paths, is_placed: false };
+    pub fn save(tenure: &'a Tenure<'a>, paths: &'a Paths, state: &State, address: Option<String>) -> Result<Self> {
+        tenure.disk.create_dir_all(&paths.floor, Access::Public).at(&paths.floor)?;
+        owner::claim(tenure, paths)?;
+        let draft = Self { tenure, paths, is_placed: false };
         for path in paths.spare_copies() {
-            stage(disk, &temp_path(&path), state, address.clone()).at(path)?;
+            stage(tenure.disk, &tenure.draft(&path), state, address.clone()).at(path)?;
         }
         Ok(draft)
     }
 
     pub fn place(mut self) -> Result<()> {
         for path in self.paths.spare_copies() {
-            self.disk.rename(&temp_path(&path), &path).at(path)?;
+            self.tenure.place(&path).at(path)?;
         }
         self.is_placed = true;
-        self.disk.sync_dir(&self.paths.floor).at(&self.paths.floor)
+        self.tenure.disk.sync_dir(&self.paths.floor).at(&self.paths.floor)
     }
 }
 
 impl Drop for Draft<'_> {
     fn drop(&mut self) {
         if !self.is_placed {
-            self.paths.spare_copies().iter().for_each(|path| drop(self.disk.remove(&temp_path(path))));
+            self.paths.spare_copies().iter().for_each(|path| drop(self.tenure.disk.remove(&self.tenure.draft(path))));
         }
     }
 }

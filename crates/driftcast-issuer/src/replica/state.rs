@@ -3,8 +3,9 @@
 //! Every part only grows, so any two replicas [merge](State::merge) without losing anything.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
 
-use driftcast_format::statement::{Release, ReleaseBody, Statement, Trust};
+use driftcast_format::statement::{DecisionId, Release, ReleaseBody, Statement, Trust};
 use driftcast_format::{Bytes, ClassName, Version};
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +13,9 @@ use super::arrivals::ByClass;
 use super::log::{self, Log};
 use super::packed;
 use super::restores::Restores;
+use super::shortcuts::Shortcuts;
 use super::stores::Stores;
+use super::strays::{self, Logs};
 use super::suspicion::{self, Suspicions};
 use super::twins::TwinRoots;
 use super::unchecked::Unchecked;
@@ -36,6 +39,9 @@ pub(crate) struct State {
     /// The revocations in which the operator did not ask to overrule what the log may lack.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub plain_revocations: BTreeSet<u32>,
+    /// The epochs for which a machine of a shared store has proposed a revocation that had to wait for signatures.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub proposed_revocations: BTreeSet<u32>,
     /// The epochs for which two different roots are known.
     pub twins: BTreeSet<u32>,
     /// The twin roots themselves, as far as they are known. Earlier programs kept only their epochs.
@@ -47,6 +53,8 @@ pub(crate) struct State {
     pub heartbeat: Version,
     pub restores: Restores,
     pub classes: BTreeMap<ClassName, Class>,
+    #[serde(default, skip_serializing_if = "Shortcuts::is_empty")]
+    pub shortcuts: Shortcuts,
     /// When decisions came into a shared store. Only that store's replica counts, so these are not merged.
     #[serde(default, with = "packed")]
     pub arrivals: ByClass,
@@ -79,17 +87,22 @@ struct StoredClass {
     entries: Vec<Entry>,
     #[serde(default, with = "packed", skip_serializing_if = "BTreeMap::is_empty")]
     staged: BTreeMap<Mark, Staged>,
+    #[serde(default, with = "packed", skip_serializing_if = "BTreeSet::is_empty")]
+    answered: BTreeSet<DecisionId>,
+    #[serde(default, with = "packed", skip_serializing_if = "BTreeSet::is_empty")]
+    bypassed: BTreeSet<Mark>,
 }
 
 impl From<Class> for StoredClass {
     fn from(Class { mut history, entries }: Class) -> Self {
-        Self { staged: std::mem::take(&mut history.staged), history, entries }
+        let (answered, bypassed) = (take(&mut history.answered), take(&mut history.bypassed));
+        Self { staged: take(&mut history.staged), answered, bypassed, history, entries }
     }
 }
 
 impl From<StoredClass> for Class {
-    fn from(StoredClass { history, entries, staged }: StoredClass) -> Self {
-        let mut class = Self { history: History { staged, ..history }, entries };
+    fn from(StoredClass { history, entries, staged, answered, bypassed }: StoredClass) -> Self {
+        let mut class = Self { history: History { staged, answered, bypassed, ..history }, entries };
         class.read_statements();
         class
     }
@@ -121,6 +134,9 @@ impl Class {
     }
 
     pub fn add(&mut self, entry: Entry, source: Source) {
+        if let (Source::Log, Ok(body)) = (source, ReleaseBody::unverified(&entry.release.0)) {
+            self.history.prepare_for(&entry.mark, body.lineage.revoked_before == Some(body.version.epoch()));
+        }
         self.history.add(entry.mark.clone(), source);
         self.merge(Self { history: History::default(), entries: vec![entry] });
     }
@@ -175,40 +191,34 @@ impl State {
         for replica in [&mut merged, &mut other] {
             // The other's roots must not bear out a rotation that a thief wrote ahead, to hide a revocation.
             replica.rotations.retain(|at| *at as usize <= replica.roots.len());
+            replica.proposed_revocations.retain(|at| *at as usize <= replica.roots.len() + 1);
         }
         merged.extend_roots(&other.roots)?;
         merged.rotations.extend(other.rotations);
         merged.revocations.extend(other.revocations);
         merged.plain_revocations.extend(other.plain_revocations);
+        merged.proposed_revocations.extend(other.proposed_revocations);
         merged.twins.extend(other.twins);
         merged.twin_roots.merge(other.twin_roots);
         merged.heartbeat = merged.heartbeat.max(other.heartbeat);
         merged.restores.merge(other.restores);
-        let (own_log, other_log) = (merged.log.clone(), std::mem::take(&mut other.log));
+        merged.shortcuts.merge(other.shortcuts);
+        let (own_log, other_log) = (merged.log.clone(), take(&mut other.log));
         let unread = merged.log.merge(other_log.clone(), stores);
+        let are_of_one_generation = other.generation == merged.generation;
+        let logs =
+            Logs { newer: &own_log, older: &other_log, are_of_one_generation, merged: &merged.log, unread: &unread };
         // The store has answered the spare's other questions, or has them still.
-        other.unchecked.retain(|it| !is_ahead && is_unlogged(&it.class, &it.mark, &own_log, &merged.log));
+        other.unchecked.retain(|it| logs.lacks(&own_log, &it.class, &it.mark));
         other.unchecked.iter_mut().for_each(|it| it.pages.extend(unread.clone()));
-        for (name, mut class) in other.classes {
+        for (name, class) in other.classes {
             let known = merged.classes.entry(name.clone()).or_default();
             if *known != class {
-                // What replaced an older replica's strays may have been dropped since.
-                class.history.strays.retain(|_| other.generation == merged.generation);
-                let unlogged = |history: &History, log| -> Vec<Mark> {
-                    let heads = history.heads().into_iter();
-                    heads.filter(|head| is_unlogged(&name, head, log, &merged.log)).cloned().collect()
-                };
-                let apart = unlogged(&class.history, &own_log);
-                if !apart.is_empty() && !is_ahead && stores.shared().is_some() {
-                    let apart = [apart, unlogged(&known.history, &other_log)].concat();
-                    for mark in known.history.hidden_by_gaps(&class.history, apart) {
-                        if unread.is_empty() {
-                            known.history.strays.insert(mark.id());
-                        } else {
-                            other.unchecked.push(Unchecked { class: name.clone(), mark, pages: unread.clone() });
-                        }
-                    }
+                logs.note_replaced(&name, &mut known.history, &class.history);
+                if stores.shared().is_some() {
+                    other.unchecked.extend(logs.note_apart(&name, &mut known.history, &class.history));
                 }
+                strays::note_hidden(known, &class, || Trust::from_roots(statements(&merged.roots)).ok());
                 known.merge(class);
             }
         }
@@ -230,7 +240,7 @@ impl State {
 
     /// Drops each unchecked decision that one of its pages has, and makes a stray of each that none has.
     fn search_pages(&mut self, stores: &Stores) {
-        for Unchecked { class, mark, mut pages } in std::mem::take(&mut self.unchecked) {
+        for Unchecked { class, mark, mut pages } in take(&mut self.unchecked) {
             let mut is_logged = false;
             pages.retain(|page| {
                 let records = log::records_in(stores, page);
@@ -239,7 +249,7 @@ impl State {
             });
             if !is_logged && pages.is_empty() {
                 let history = &mut self.classes.entry(class).or_default().history;
-                history.strays.insert(mark.id());
+                history.note_strays([mark.id()]);
                 history.add(mark, Source::Log);
             } else if !is_logged {
                 self.unchecked.push(Unchecked { class, mark, pages });
@@ -275,8 +285,10 @@ impl State {
         for epochs in [&mut self.rotations, &mut self.revocations, &mut self.plain_revocations, &mut self.twins] {
             epochs.retain(|at| *at <= epoch);
         }
+        self.proposed_revocations.retain(|at| *at <= epoch + 1);
         self.twin_roots.abandoned_through = self.twin_roots.abandoned_through.min(epoch);
         self.heartbeat = Some(self.heartbeat).filter(|counter| counter.epoch() <= epoch).unwrap_or_default();
+        self.shortcuts.drop_after(epoch);
         for class in self.classes.values_mut() {
             class.history.resolve_hashless();
             class.history.marks.retain(|Mark { rank, .. }, _| {
@@ -295,6 +307,29 @@ impl State {
                 .any(|(class, arrivals)| arrivals.shows_loss(self.history(class), stored.history(class)))
     }
 
+    /// The last logged decision of each class in which that includes a revocation that `stored` is too old to have.
+    pub fn urgent_beyond<'a>(&'a self, stored: Option<&'a Self>) -> impl Iterator<Item = (ClassName, Version)> {
+        let is_older = stored.is_none_or(|stored| stored.generation < self.generation);
+        self.classes.iter().filter(move |_| is_older).filter_map(move |(name, class)| {
+            let last = class.history.last_logged().filter(|last| last.urgent() != Version::NONE)?;
+            let mut known = stored.iter().flat_map(|stored| stored.history(name).marks.keys());
+            known.all(|mark| mark.urgent() != last.urgent()).then(|| (name.clone(), last.id().version))
+        })
+    }
+
+    /// Whether a directory's `stored` state has been used without this spare, which then says nothing of what came last.
+    ///
+    /// Wherever else the directory is used it finds itself restored, and so does a backup that was once tried out here. The
+    /// two then differ in their restores, and only a spare that has all of `stored` can be its successor.
+    pub fn was_left_by(&self, stored: &Self) -> bool {
+        let lacks_release = || {
+            let is_known = |class, entry: &Entry| self.history(class).knows(&entry.mark);
+            stored.classes.keys().any(|class| !stored.stocked(class).all(|entry| is_known(class, entry)))
+        };
+        let (own, others) = (&self.restores.found, &stored.restores.found);
+        own != others && (!others.is_subset(own) || stored.generation > self.generation || lacks_release())
+    }
+
     /// Whether a revocation has followed the epoch of `version`.
     pub fn has_revoked(&self, version: Version) -> bool {
         self.revocations.last().is_some_and(|epoch| *epoch > version.epoch())
@@ -311,17 +346,13 @@ impl State {
             marks: BTreeMap::new(),
             accepted: BTreeSet::new(),
             strays: BTreeSet::new(),
+            answered: BTreeSet::new(),
+            bypassed: BTreeSet::new(),
             urgent_dates: BTreeMap::new(),
             staged: BTreeMap::new(),
         };
         self.classes.get(class).map_or(&EMPTY, |class| &class.history)
     }
-}
-
-/// Whether one replica's `log` lacks a decision that the other has logged. `merged` has dropped what is in its pages.
-fn is_unlogged(class: &ClassName, mark: &Mark, log: &Log, merged: &Log) -> bool {
-    let has = |log: &Log| log.recent().any(|record| record.made(class, mark));
-    has(merged) && !has(log)
 }
 
 /// A statement, written in hexadecimal.

@@ -10,6 +10,7 @@ use crate::replica::machine::Machine;
 use crate::replica::rollout_report::RolloutReport;
 use crate::replica::shelf::{self, Shelf};
 use crate::replica::{hearing, suspicion, void};
+use crate::roots::waiting::{self, UnmetRevocation};
 use crate::{Result, files};
 
 /// Everything that `issuer status` shows, read at one moment.
@@ -29,6 +30,8 @@ pub struct Status {
     pub has_twin_roots: bool,
     /// The epochs of such roots that are not the newest, so that no rotation can reach their devices any more.
     pub stranded_epochs: Vec<u32>,
+    /// A revocation of keys that was asked for, and is not in force.
+    pub unmet_revocation: Option<UnmetRevocation>,
     /// Every class of which a release is known to exist.
     pub classes: Vec<ClassReport>,
     /// Other classes, which a revoked key has signed. A device may hold one, or a thief may have made it up since.
@@ -49,7 +52,13 @@ pub struct ClassReport {
     pub own_version: Option<Version>,
     /// The size of that version's bundle, unless it ended the class.
     pub bundle_bytes: Option<u64>,
-    /// Whether that version is urgent.
+    /// The size of the general bundle, wherever that was signed. A suspected thief's does not count.
+    #[serde(skip)]
+    general_bytes: Option<u64>,
+    /// The same for the staged bundle.
+    #[serde(skip)]
+    staged_bytes: Option<u64>,
+    /// Whether [`Self::own_version`] is urgent.
     pub urgent: bool,
     /// How far that version can be relied on.
     pub standing: Standing,
@@ -64,6 +73,14 @@ pub struct ClassReport {
     /// What [`Self::version`] stages or schedules, wherever it was signed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub rollout: Option<RolloutReport>,
+}
+
+impl ClassReport {
+    /// The size by which a new bundle is judged to be truncated. One for everyone is based on the general bundle, if
+    /// there is one. One that `is_staged` may replace either.
+    pub fn replaced_bytes(&self, is_staged: bool) -> Option<u64> {
+        if is_staged { self.general_bytes.max(self.staged_bytes) } else { self.general_bytes.or(self.staged_bytes) }
+    }
 }
 
 /// Decisions of which none knew of the others, or which a revoked key signed.
@@ -144,12 +161,15 @@ pub(crate) fn status(machine: &Machine, ledger: Ledger) -> Result<Status> {
     let suspected = suspicion::suspected(&ledger, &machine.stores);
     for (class, version) in versions {
         let own = ledger.own(class).map(|(_, release)| release);
+        let replaced = ledger.winner(class).filter(|_| ledger.standing(class) != Standing::Overtaken).or(own);
         classes.push(ClassReport {
             class: class.clone(),
             version,
             retires: ledger.classes.get(class).is_some_and(|verdict| verdict.newest.0.retires()),
             own_version: own.map(|release| release.version),
             bundle_bytes: own.filter(|release| !release.retires).map(|release| release.len),
+            general_bytes: replaced.filter(|release| !release.retires).map(|release| release.len),
+            staged_bytes: replaced.and_then(|release| release.rollout.as_ref()).map(|staged| staged.len),
             urgent: ledger.own(class).is_some_and(|(entry, _)| entry.mark.is_urgent()),
             standing: match ledger.standing(class) {
                 Standing::Current if lacks_payloads(machine, &ledger, class)? => Standing::Behind,
@@ -178,6 +198,7 @@ pub(crate) fn status(machine: &Machine, ledger: Ledger) -> Result<Status> {
         is_cut_off: machine.stores.is_cut_off,
         has_twin_roots,
         stranded_epochs,
+        unmet_revocation: waiting::unmet(machine, &ledger),
         leftovers: void::leftovers(&ledger),
         trust: ledger.trust,
         classes,

@@ -29,6 +29,9 @@ pub(crate) struct Suspicions {
     /// Classes that only a revoked key has been heard to sign. A device may hold one, or the thief may have made it up since.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub leftovers: BTreeSet<ClassName>,
+    /// The epochs whose roots came from the fleet, and not from a trust file, which would say whether each was a revocation.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub overheard_roots: BTreeSet<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -80,6 +83,7 @@ impl Suspicions {
         self.suspects.extend(other.suspects);
         self.late_classes.extend(other.late_classes);
         self.leftovers.extend(other.leftovers);
+        self.overheard_roots.extend(other.overheard_roots);
         self.joined = self.joined.max(other.joined);
         differ
     }

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 
 use driftcast_format::Bytes;
 use driftcast_format::statement::{TrustFile, TrustFileError};
-use driftcast_store::{Access, Disk};
 
 use super::ledger::Ledger;
 use crate::error::At;
 use crate::history::Mark;
+use crate::tenure::Tenure;
 use crate::{IssuerError, Paths, Result};
 
 /// `None` if the file is missing or damaged.
@@ -19,8 +19,7 @@ pub(crate) fn parse(bytes: Option<Bytes>, paths: &Paths) -> Result<Option<TrustF
     }
 }
 
-/// The caller holds the directory's lock.
-pub(crate) fn update(disk: &dyn Disk, paths: &Paths, ledger: &Ledger) -> Result<()> {
+pub(crate) fn update(tenure: &Tenure<'_>, paths: &Paths, ledger: &Ledger) -> Result<()> {
     let (path, trust) = (paths.trust(), &ledger.trust);
     let own = ledger.classes.keys().filter_map(|class| Some((class.clone(), ledger.own(class)?.1.clone())));
     let mut newest: BTreeMap<_, _> = own.collect();
@@ -28,7 +27,7 @@ pub(crate) fn update(disk: &dyn Disk, paths: &Paths, ledger: &Ledger) -> Result<
         let newest = newest.values().filter(|release| trust.upholds(release)).cloned().collect();
         TrustFile { trust: trust.clone(), newest, revocations: ledger.state.revocations.clone() }.to_json()
     };
-    let old = disk.read_if_present(&path).at(&path)?.unwrap_or_default();
+    let old = tenure.disk.read_if_present(&path).at(&path)?.unwrap_or_default();
     if old == json(&newest) {
         return Ok(());
     }
@@ -47,6 +46,6 @@ pub(crate) fn update(disk: &dyn Disk, paths: &Paths, ledger: &Ledger) -> Result<
     }
     match json(&newest) {
         same if old == same => Ok(()),
-        new => disk.replace(&path, new.into(), Access::Public).at(path),
+        new => tenure.replace(&path, new.into()),
     }
 }

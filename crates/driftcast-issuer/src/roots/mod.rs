@@ -6,3 +6,4 @@ pub(crate) mod proposal;
 mod release_keys;
 pub(crate) mod revocation;
 pub(crate) mod rotate;
+pub(crate) mod waiting;

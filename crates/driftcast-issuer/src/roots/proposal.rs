@@ -51,6 +51,9 @@ struct Terms {
     restores: BTreeSet<u64>,
     /// Whether accepting it gives up the devices that hold a twin root.
     abandons_twins: bool,
+    /// The file has no terms at all.
+    #[serde(skip)]
+    are_missing: bool,
 }
 
 impl Proposal {
@@ -75,27 +78,38 @@ impl Proposal {
 
     fn parse(body: &[u8]) -> Option<Self> {
         let (proposal, rest): (Self, _) = postcard::take_from_bytes(body).ok()?;
+        let are_missing = rest.is_empty();
         // One earlier program put here what a revocation trusts, with no classes.
         let (trusted, rest): (Option<Vec<Fingerprint>>, _) =
             if rest.is_empty() { (None, rest) } else { postcard::take_from_bytes(rest).ok()? };
         let name = |(version, (sha256, _)): Fingerprint| DecisionName::new(None, version, &sha256);
-        let earlier = Terms { trusted: trusted.map(|it| it.into_iter().map(name).collect()), ..Terms::default() };
+        let earlier =
+            Terms { trusted: trusted.map(|it| it.into_iter().map(name).collect()), are_missing, ..Terms::default() };
         let (terms, fields) = if rest.is_empty() { (earlier, rest) } else { postcard::take_from_bytes(rest).ok()? };
         Some(Self { terms, draft: proposal.draft.with_fields(fields).ok()?, ..proposal })
     }
 
     /// Replaces the file atomically.
     pub fn write(&self, disk: &dyn Disk, path: &Path) -> Result<()> {
+        disk.replace(path, self.to_file(), Access::Public).at(path)
+    }
+
+    pub(super) fn to_file(&self) -> driftcast_format::Bytes {
         let body = postcard::to_stdvec(&(self, None::<()>, &self.terms)).expect("our types always serialise");
         let format = if self.revokes() || !self.terms.twins.is_empty() { BINDING_FORMAT } else { PLAIN_FORMAT };
         let format = if self.draft.fields().is_empty() { format } else { FIELDS_FORMAT };
-        disk.replace(path, sealed::seal_as(format, &[&body, self.draft.fields()].concat()), Access::Public).at(path)
+        sealed::seal_as(format, &[&body, self.draft.fields()].concat())
     }
 
     /// Whether accepting it will leave the old keys' decisions untrusted.
     pub fn revokes(&self) -> bool {
         // An earlier program's proposal may overrule without saying that it revokes.
         self.overrule || self.terms.trusted.is_some()
+    }
+
+    /// Whether it is from a program that wrote a revocation just as it did a rotation.
+    pub(crate) fn hides_purpose(&self) -> bool {
+        self.terms.are_missing
     }
 
     /// Whether accepting it will overrule whatever was signed elsewhere.
@@ -142,6 +156,12 @@ impl Proposal {
     /// What is being signed.
     pub fn body(&self) -> &RootBody {
         &self.draft.body
+    }
+
+    /// Whether the two differ at most in their signatures.
+    pub fn is_like(&self, other: &Self) -> bool {
+        self.body() == other.body()
+            && *other == Self { draft: other.draft.clone(), sealed: other.sealed.clone(), ..self.clone() }
     }
 
     /// The chain that it follows.

@@ -1,12 +1,13 @@
 //! What a revocation signs again. It never fails for a class: one that it cannot vouch for is left disputed.
 
-use driftcast_format::statement::{Lineage, Release, ReleaseBody, StatementError};
+use driftcast_format::statement::{Lineage, PublicKey, Release, ReleaseBody, StatementError};
 use driftcast_format::{ClassName, Version};
 
 use crate::history::{Mark, Sight};
 use crate::naming::DecisionName;
+use crate::publish::permit::Intent;
 use crate::replica::authorship;
-use crate::replica::ledger::{self, Ledger};
+use crate::replica::ledger::Ledger;
 use crate::replica::line::Record;
 use crate::replica::machine::Machine;
 use crate::replica::rollout_report::RolloutReport;
@@ -51,6 +52,8 @@ pub enum Fate {
     Delegated,
     /// A panel signed it, so it stands as long as the panel's key does.
     Approved,
+    /// A delegate or a panel signed it, and the revocation removes that key.
+    Removed,
     /// The new root leaves its class to a panel, or to nobody.
     NeedsApproval,
     /// Another machine made it, and the operator has not named it.
@@ -133,6 +136,24 @@ pub(crate) fn judge(machine: &Machine, ledger: &Ledger, revocation: &Revocation)
     ledger.classes.keys().filter_map(candidate).collect()
 }
 
+/// As [`judge`], for a revocation that also drops each key that `is_removed`.
+pub(crate) fn judge_without(
+    machine: &Machine,
+    ledger: &Ledger,
+    revocation: &Revocation,
+    is_removed: impl Fn(PublicKey) -> bool,
+) -> Vec<Candidate> {
+    let mut candidates = judge(machine, ledger, revocation);
+    for candidate in candidates.iter_mut().filter(|it| matches!(it.fate, Fate::Delegated | Fate::Approved)) {
+        if let Some((_, own)) = last_line(ledger, &candidate.class)
+            && ledger.trust.signer_of(own).is_some_and(|signer| is_removed(signer.key))
+        {
+            (candidate.fate, candidate.ended_rollout) = (Fate::Removed, RolloutReport::of(own));
+        }
+    }
+    candidates
+}
+
 /// Why a decision that is trusted is not signed again all the same.
 fn hindrance(
     machine: &Machine,
@@ -145,23 +166,23 @@ fn hindrance(
     // An earlier revocation may have left no decision trusted.
     let winner = ledger.classes[class].outcome.winner.clone();
     let winner = winner.or_else(|| ledger.state.history(class).outcome(&|_| true).winner);
-    if machine.stores.is_cut_off
-        || ledger.may_be_superseded(class, own)
-        || ledger::is_delegated(ledger.trust.root(), class)
-    {
+    if machine.may_lack_successor(ledger, own) {
         Some(Fate::MayBeSuperseded)
     } else if !revocation.overrule && winner.is_none_or(|(winner, _)| winner != entry.mark) {
         Some(Fate::Overtaken)
-    } else if !has_payloads(machine, entry, own) {
+    } else if !has_payloads(machine, entry, own).unwrap_or(false) {
+        // A store that fails must not hold up the new keys, and a class that is left out is reported.
         Some(Fate::Unsendable)
     } else {
         None
     }
 }
 
-pub(crate) fn has_payloads(machine: &Machine, entry: &Entry, release: &Release) -> bool {
+/// Fails if a shared store does not say.
+pub(crate) fn has_payloads(machine: &Machine, entry: &Entry, release: &Release) -> Result<bool> {
     let shelf = Shelf::of_newest(&machine.stores, &release.class, Some(entry));
-    release.payloads().all(|spec| matches!(shelf.read_payload(spec), Ok(Some(_))))
+    let has_all = release.payloads().all(|spec| shelf.or_missing(shelf.read_payload(spec)).is_some());
+    shelf.check().map(|()| has_all)
 }
 
 /// The same decision under `version`, without its rollout. The devices that run the staged bundle must take it too.
@@ -183,7 +204,8 @@ pub(crate) fn carry_over(
     revocation: &Revocation,
     repeater: &mut Repeater<'_>,
 ) -> Result<(Vec<Candidate>, Vec<Record>)> {
-    let (trust, mut candidates, mut records) = (machine.trust_of(state)?, judge(machine, old, revocation), Vec::new());
+    let (trust, mut records) = (machine.trust_of(state)?, Vec::new());
+    let mut candidates = judge_without(machine, old, revocation, |key| !super::rotate::is_online(trust.root(), key));
     state.revocations.insert(trust.epoch());
     state.plain_revocations.extend((!revocation.overrule).then(|| trust.epoch()));
     let version = Version::new(trust.epoch(), trust.root().issued.0);
@@ -203,12 +225,13 @@ pub(crate) fn carry_over(
                 let postdated = history.postdated(own.issued);
                 let spots_of = |head: &Mark| old.blind_spots(&candidate.class, head);
                 let blind_spots = history.blind_spots(spots_of, version, true, sight);
-                let lineage = Lineage { postdated, revoked_before, blind_spots, ..history.succession().0 };
+                let is_none_yet = own.lineage.is_none_yet;
+                let lineage = Lineage { postdated, revoked_before, blind_spots, is_none_yet, ..history.succession().0 };
                 ReleaseBody { version, urgent: version, repeats: None, lineage, rollout: None, ..(**own).clone() }
             }
             false => repeat_for_everyone(own, version),
         };
-        match repeater.repeat(state, &trust, &body, &entry.files) {
+        match repeater.repeat(state, &trust, (old, Intent::CarryOver(own)), &body, &entry.files) {
             // A thief can make a history that no statement has room for.
             Err(IssuerError::Statement(error)) if !matches!(error, StatementError::CannotSign(_)) => {
                 candidate.fate = Fate::Unsendable;

@@ -7,8 +7,8 @@ use driftcast_format::{ClassName, Timestamp};
 
 use super::change::Change;
 use super::proposal::Proposal;
-use super::release_keys;
 use super::revocation::{self, Candidate, Fate, Revocation};
+use super::{release_keys, waiting};
 use crate::error::At;
 use crate::history::History;
 use crate::keys::{Key, NewKeys, Role};
@@ -16,9 +16,10 @@ use crate::replica::attestation::LineKind;
 use crate::replica::ledger::{Ledger, Standing, is_delegated};
 use crate::replica::line::Record;
 use crate::replica::machine::Machine;
+use crate::replica::rollout_report::RolloutReport;
 use crate::replica::signing::Repeater;
 use crate::replica::state::signed_roots;
-use crate::replica::{authorship, suspicion, void};
+use crate::replica::{authorship, status, suspicion, void};
 use crate::{Entropy, IssuerError, Result};
 
 const RELEASE: Role = |root| Some(root.release_keys.iter().find(|listed| listed.holder == Holder::Issuer)?.key);
@@ -46,6 +47,8 @@ pub struct Rotation {
     /// For a revocation, the classes that were only repeated, since another machine may have published them without the
     /// shared store. A device keeps any later release of the old keys until the operator decides.
     pub only_repeated: Vec<ClassName>,
+    /// The rollouts that it ended by giving their classes to a panel. Devices keep what they have until the panel signs.
+    pub ended_rollouts: Vec<(ClassName, RolloutReport)>,
     /// Why the spare has no record of it. Until it has, a restore of the shared store would lose what was signed.
     pub unrecorded: Option<String>,
 }
@@ -84,6 +87,7 @@ pub(crate) fn propose(
         let ambiguous = revocation.trusted.iter().filter(|name| name.meanings(&ledger.state, &[]).len() > 1).cloned();
         proposal.revoke(Revocation { trusted: named.map(|it| it.name()).chain(ambiguous).collect(), ..*revocation });
     }
+    waiting::check(machine, &ledger, &proposal)?;
     if change.abandon_twins {
         proposal.abandon_twins();
     }
@@ -93,11 +97,13 @@ pub(crate) fn propose(
         signers.extend(proposal.wants(&key)?.then_some(key));
     }
     proposal.sign(&signers)?;
-    let _lock = machine.lock()?;
     keys.made_for(proposal.fleet()?);
     keys.save(&paths.keys())?;
-    keys.keep();
-    proposal.write(&*machine.disk, &paths.proposal())?;
+    let mut keys = Some(keys);
+    machine.locked(|tenure| {
+        keys.take().into_iter().for_each(NewKeys::keep);
+        tenure.replace(&paths.proposal(), proposal.to_file())
+    })?;
     Ok(proposal)
 }
 
@@ -148,6 +154,9 @@ pub(crate) fn accept(machine: &Machine, proposal: &Proposal, unheard: bool) -> R
         if state.roots != roots[..roots.len() - 1] {
             return Err(IssuerError::StaleProposal { proposed: trust.epoch() - 1, current: state.roots.len() as u32 });
         }
+        if trust.epoch() > 1 {
+            waiting::check_signed(machine, &machine.verify(state.clone())?, proposal)?;
+        }
         // A root from before a restore may have been given up for another, which the issuer has forgotten.
         let is_allowed_for = waiting.iter().chain([proposal]).any(|it| it.allows_for(&state.restores.found));
         if trust.epoch() > 1 && state.restores.may_lack_root() && !is_allowed_for && !unheard {
@@ -155,6 +164,10 @@ pub(crate) fn accept(machine: &Machine, proposal: &Proposal, unheard: bool) -> R
         }
         require_online_keys(machine, trust.root())?;
         let before = state.clone();
+        let ended_rollouts = match revocation.is_none() && trust.epoch() > 1 {
+            true => rollouts_ended_by(trust.root(), &machine.verify(before.clone())?),
+            false => Vec::new(),
+        };
         state.roots.clone_from(&roots);
         state.rotations.insert(trust.epoch());
         state.restores.note_rotation();
@@ -177,7 +190,8 @@ pub(crate) fn accept(machine: &Machine, proposal: &Proposal, unheard: bool) -> R
         let (kept, taken_back): (BTreeSet<_>, _) = delegated.partition(|class| is_delegated(trust.root(), class));
         // No delegate is left to publish these, and the operator must be able to retire one that was never heard here.
         taken_back.iter().for_each(|class| state.suspicions.note_leftover(class));
-        Ok(made.insert(describe(machine.verify(state.clone())?, candidates, resigned, kept, &taken_back)).clone())
+        let rotation = describe(machine.verify(state.clone())?, candidates, resigned, kept, &taken_back);
+        Ok(made.insert(Rotation { ended_rollouts, ..rotation }).clone())
     })?;
     let finished = machine.ledger().and_then(|ledger| {
         // A full spare must not stop the revocation of a stolen key, so the commit went on without it.
@@ -188,7 +202,7 @@ pub(crate) fn accept(machine: &Machine, proposal: &Proposal, unheard: bool) -> R
         for record in &rotation.resigned {
             let is_it = |(_, own): &&(_, Release)| own.version == record.version && own.sha256 == record.sha256;
             let Some((entry, own)) = ledger.own(&record.class).filter(is_it) else { continue };
-            if revocation.is_none() && !revocation::has_payloads(machine, entry, own) {
+            if revocation.is_none() && !revocation::has_payloads(machine, entry, own)? {
                 // The repeat serves the devices that have its bundle, and no other.
                 rotation.left_behind.push(record.class.clone());
             } else if revocation.is_some() && machine.stores.remote.is_some() {
@@ -202,6 +216,12 @@ pub(crate) fn accept(machine: &Machine, proposal: &Proposal, unheard: bool) -> R
     // What is left over can sign nothing that a device with the new root accepts.
     let _ = discard_retired(machine, &trust);
     Ok(rotation)
+}
+
+/// A panel's class cannot have a rollout.
+fn rollouts_ended_by(root: &RootBody, before: &Ledger) -> Vec<(ClassName, RolloutReport)> {
+    let approved = before.classes.keys().filter(|class| root.panel_of(class).is_some());
+    approved.filter_map(|class| Some((class.clone(), status::rollout(before, class)?))).collect()
 }
 
 /// The classes that were to be overruled and had a delegate are either still `delegated`, or `taken_back`.
@@ -243,6 +263,7 @@ fn describe(
         not_overruled,
         left_behind,
         only_repeated,
+        ended_rollouts: Vec::new(),
         unrecorded: None,
     }
 }
@@ -293,6 +314,11 @@ pub(crate) fn is_online(root: &RootBody, key: PublicKey) -> bool {
     root.heartbeat_key == key || root.release_keys.iter().any(|listed| listed.key == key)
 }
 
+pub(crate) fn check_removals(root: &RootBody, remove: &[PublicKey]) -> Result<()> {
+    let unlisted = remove.iter().find(|key| !root.root_keys.contains(key) && !is_online(root, **key));
+    unlisted.map_or(Ok(()), |key| Err(IssuerError::UnlistedKey(hex::encode(key.0))))
+}
+
 fn next_root(
     old: &RootBody,
     change: &Change,
@@ -300,9 +326,7 @@ fn next_root(
     heartbeat_key: PublicKey,
     issued: Timestamp,
 ) -> Result<RootBody> {
-    if let Some(key) = change.remove.iter().find(|key| !old.root_keys.contains(key) && !is_online(old, **key)) {
-        return Err(IssuerError::UnlistedKey(hex::encode(key.0)));
-    }
+    check_removals(old, &change.remove)?;
     let stays = |key: &PublicKey| !change.remove.contains(key);
     Ok(RootBody {
         epoch: old.epoch + 1,

@@ -11,8 +11,9 @@ use driftcast_store::disk::{if_present, parent};
 use driftcast_store::{Access, Disk};
 
 use super::{Head, Store};
+use crate::Result;
 use crate::error::At;
-use crate::{Result, lock};
+use crate::tenure::Tenure;
 
 /// A [`Store`] in an existing directory.
 #[derive(Clone)]
@@ -28,9 +29,8 @@ impl Directory {
         Self { disk, dir: parent(&head).into(), head }
     }
 
-    /// The caller holds the directory's lock.
-    pub(crate) fn replace_head(&self, new: Bytes) -> Result<()> {
-        self.disk.replace(&self.head, new, Access::Public).at(&self.head)
+    pub(crate) fn replace_head(&self, tenure: &Tenure<'_>, new: Bytes) -> Result<()> {
+        tenure.replace(&self.head, new)
     }
 
     /// Racing writers may save the same file, and one may have committed a head that names it. So each has its own draft.
@@ -67,10 +67,10 @@ impl Store for Directory {
     }
 
     fn swap(&self, old: Option<&Head>, new: Bytes) -> Result<bool> {
-        let _lock = lock::take(&*self.disk, &self.dir)?;
+        let tenure = Tenure::firm(&*self.disk, &self.dir)?;
         let is_unchanged = self.head()?.as_ref() == old;
         if is_unchanged {
-            self.replace_head(new)?;
+            self.replace_head(&tenure, new)?;
         }
         Ok(is_unchanged)
     }

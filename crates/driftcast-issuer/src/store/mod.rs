@@ -66,12 +66,21 @@ pub trait Store: Send + Sync {
     fn remove(&self, names: &[String]) -> Result<()>;
 }
 
-/// As [`connect`], for something other than an issuer's state, whose head is the object `head_name`.
-pub fn connect_with_head(address: &str, head_name: &'static str) -> Result<Arc<dyn Store>> {
+/// Describes a store that holds files for others to download, and not an issuer's state.
+#[derive(Clone, Copy)]
+pub struct Public {
+    /// The object that is its head.
+    pub head_name: &'static str,
+    /// The `Cache-Control` that is saved with the object of each name.
+    pub cache_control: fn(&str) -> &'static str,
+}
+
+/// As [`connect`], for a public store. An object that the server withholds fails to be read, and never counts as lost.
+pub fn connect_public(address: &str, public: Public) -> Result<Arc<dyn Store>> {
     #[cfg(feature = "s3")]
-    return Ok(Arc::new(Bucket::from_env(address)?.with_head(head_name)));
+    return Ok(Arc::new(Bucket::from_env(address)?.public(public)));
     #[cfg(not(feature = "s3"))]
-    connect(address).inspect(|_| _ = head_name)
+    connect(address).inspect(|_| _ = public)
 }
 
 /// Connects to `s3://BUCKET/PREFIX`, as the `AWS_*` variables say. Nothing is sent until the store is used.

@@ -78,7 +78,7 @@ fn an_unreadable_page_only_puts_off_the_alarm_for_a_revocation_that_was_made_apa
         finder.examine().unwrap();
         let Conflict { winner, losers, .. } = conflict(finder).unwrap();
         assert_eq!(Vec::from_iter(losers.iter().map(|it| it.version)), [apart.release.version]);
-        finder.settle(&class("list"), winner.unwrap().version).unwrap();
+        finder.settle_over(&class("list"), winner.unwrap().version, &[apart.release.version]).unwrap();
         publish_routinely(&first, 70);
         assert_eq!([&second.issuer, &first.issuer].map(conflict), [None, None]);
     }

@@ -27,9 +27,12 @@ fn conflict(rig: &Rig) -> Option<Conflict> {
     rig.issuer.classes().unwrap().remove(0).conflict
 }
 
-fn roll_back(rig: &Rig, release: &Release) -> Release {
+fn roll_back(rig: &Rig, release: &Release, undone: Option<&Release>) -> Release {
     let decision = Decision { content: Content::Earlier(release.version), urgent: true, now: rig.tick() };
-    rig.issuer.decide(rig.issuer.begin(&class("list")).unwrap(), &decision, &|_| ()).unwrap().release
+    rig.undoing(undone.map(|it| it.version))
+        .decide(rig.issuer.begin(&class("list")).unwrap(), &decision, &|_| ())
+        .unwrap()
+        .release
 }
 
 #[test]
@@ -98,7 +101,7 @@ fn of_two_urgent_decisions_the_later_wins_and_the_operator_can_prefer_the_other(
     let (loser, winner) = (first.publish_urgent("list", &early), in_outage(&second, &late, true, 1000));
     assert_eq!(second.exported("list"), Some((winner.clone(), late)));
     assert!(matches!(first.issuer.settle(&class("list"), loser.version), Err(IssuerError::NotInForce(..))));
-    assert!(roll_back(&second, &loser).may_follow(&winner));
+    assert!(roll_back(&second, &loser, Some(&winner)).may_follow(&winner));
     assert_eq!((first.exported("list").unwrap().1, conflict(&first)), (early, None));
 }
 
@@ -153,15 +156,23 @@ fn a_routine_job_ends_no_conflict_that_has_a_revocation_in_it_until_that_is_sett
 }
 
 #[test]
-fn a_routine_job_ends_a_conflict_between_routine_decisions() {
-    let [v1, deny, one, other] = versions();
-    let ([first, second], _) = pair(&v1);
-    second.publish_urgent("list", &deny);
-    in_outage(&second, &one, false, 0);
-    first.publish("list", &other);
-    assert!(conflict(&second).is_some());
-    first.publish("list", &other);
-    assert_eq!(conflict(&second), None);
+fn a_routine_job_passes_a_conflict_between_routine_decisions_and_leaves_its_alarm_to_the_operator() {
+    for is_settled in [false, true] {
+        let [v1, deny, one, other] = versions();
+        let ([first, second], _) = pair(&v1);
+        second.publish_urgent("list", &deny);
+        in_outage(&second, &one, false, 0);
+        first.publish("list", &other);
+        let losers = conflict(&second).unwrap().losers;
+        let last = (0..140).map(|seed| first.publish("list", &noise(seed, 10)).version).max().unwrap();
+        assert_eq!(conflict(&second).unwrap().losers, losers);
+        match is_settled {
+            true => drop(first.issuer.settle_over(&class("list"), last, &[losers[0].version]).unwrap()),
+            false => drop(first.publish_urgent("list", &other)),
+        }
+        (0..140).for_each(|seed| _ = first.publish("list", &noise(seed, 20)));
+        assert_eq!(conflict(&second), None, "a replica from before the answer brings the alarm back");
+    }
 }
 
 #[test]
@@ -287,7 +298,7 @@ fn a_revocation_signs_again_only_what_was_made_here_or_is_named_and_nothing_else
             (vec!["maps", "own"], vec![class("list")], None)
         );
 
-        let restored = roll_back(&first, &genuine);
+        let restored = roll_back(&first, &genuine, None);
         assert_eq!(conflict(&first), None);
         // The thief still has the old key, and writes a release that is dated years ahead to the bucket.
         in_outage(&thief, &evil, true, 10_000_000_000);

@@ -100,7 +100,10 @@ fn a_format_2_issuer_goes_on_above_its_leap_and_still_knows_which_class_it_may_h
     let propose = |unheard| issuer.propose(&Change { unheard, ..Change::default() }, &[], old.issued, &mut entropy);
     assert!(matches!(propose(false), Err(IssuerError::Unheard(2))));
     let rotation = issuer.accept(&propose(true).unwrap()).unwrap();
-    assert_eq!((rotation.resigned.len(), rotation.left_behind), (1, vec![class("rules")]));
+    let revocation = issuer.bundle(&class("revocations"), Some(next.release.urgent)).unwrap();
+    let signed = Vec::from_iter(rotation.resigned.iter().map(|record| record.sha256));
+    assert_eq!(signed, [driftcast_core::sha256(&revocation), next.release.sha256]);
+    assert_eq!(rotation.left_behind, [class("rules")]);
 }
 
 fn entropy() -> [u8; 32] {
@@ -135,7 +138,7 @@ fn two_revocations_that_format_2_made_apart_are_a_conflict() {
     let conflict = issuer.classes().unwrap().remove(0).conflict.unwrap();
     assert_eq!((exported(&issuer, "revocations").unwrap().1, conflict.losers.len()), (list(3), 1));
     assert_eq!(issuer.bundle(&class("revocations"), Some(conflict.losers[0].version)).unwrap(), list(2));
-    issuer.settle(&class("revocations"), conflict.winner.unwrap().version).unwrap();
+    issuer.settle_over(&class("revocations"), conflict.winner.unwrap().version, &[conflict.losers[0].version]).unwrap();
     assert_eq!(issuer.classes().unwrap()[0].conflict, None);
 }
 

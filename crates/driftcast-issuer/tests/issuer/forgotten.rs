@@ -204,27 +204,28 @@ fn a_rebuilt_delegates_routine_job_leaves_a_truck_its_revocation() {
         }
         let rebuilt = rig.delegate(&key);
         rebuilt.clock.set(delegate.tick());
-        assert_eq!(job_passes(&rebuilt, "maps", &allow), !is_rotated);
+        assert!(!job_passes(&rebuilt, "maps", &allow));
         truck.import(rebuilt.issuer.export().unwrap());
         assert_eq!(truck.active("maps"), Some(deny));
     }
 }
 
 #[test]
-fn a_routine_job_that_takes_a_delegated_class_over_stops_only_at_what_somebody_made_urgent() {
-    for urgent in [[false, false], [true, false], [false, true]] {
+fn no_routine_job_takes_a_delegated_class_over() {
+    for urgent in [false, true] {
         let (rig, [first, second, stale]) = (Rig::new(1), versions());
         let key = rig.key();
         let delegation = ReleaseKey::new((&key).into(), vec![class("maps")]);
         rig.rotate(&Change { delegate: vec![delegation], ..Change::default() });
         let delegate = rig.delegate(&key);
-        delegate.issuer.publish(&class("maps"), first, urgent[0], rig.tick()).unwrap();
-        let last = delegate.issuer.publish(&class("maps"), second, urgent[1], rig.tick()).unwrap().release;
+        assert!(!job_passes(&delegate, "maps", &first));
+        delegate.issuer.publish(&class("maps"), first, true, rig.tick()).unwrap();
+        let last = delegate.issuer.publish(&class("maps"), second, urgent, rig.tick()).unwrap().release;
         let rebuilt = rig.delegate(&key);
         rebuilt.issuer.report_joined(rig.tick()).unwrap();
         for heir in [&rebuilt, &rig] {
             heir.hear(&last);
-            assert_eq!(job_passes(heir, "maps", &stale), urgent == [false; 2]);
+            assert!(!job_passes(heir, "maps", &stale));
         }
     }
 }
@@ -242,7 +243,7 @@ fn a_new_delegates_jobs_do_not_hide_a_revocation_that_it_never_heard_of() {
         }
         let revocation = rig.publish_urgent("maps", &deny);
         delegate.clock.set(rig.tick());
-        let first = delegate.issuer.publish(&class("maps"), first, knows_class, delegate.tick()).unwrap().release;
+        let first = delegate.publish_urgent("maps", &first);
         let second = delegate.publish("maps", &second);
         assert!(second.overlooks(&revocation) && !second.overlooks(&first), "knows the class: {knows_class}");
         // A node that gives up a revocation for a release which overlooks it goes on showing it.

@@ -23,9 +23,10 @@ fn a_rollback_after_a_lost_floor_is_a_patch_and_misleads_no_device_that_has_a_fo
     assert!(start.is_blind());
     let rollback = rig.issuer.decide(start, &decision, &|_| ()).unwrap();
     assert!(rollback.record.patch_bytes.is_some_and(|bytes| bytes < 300), "{:?}", rollback.record);
+    assert!(rig.issuer.begin(&class("list")).unwrap().is_blind(), "a forgotten revocation may still stand");
 
     for bundle in [&lists[0], &lists[3]] {
-        let release = if bundle == &lists[0] { rollback.release.clone() } else { rig.publish("list", bundle) };
+        let release = if bundle == &lists[0] { rollback.release.clone() } else { rig.publish_urgent("list", bundle) };
         assert!(release.position() > forgotten.position() && release.offset_of(forgotten.tip()).is_none());
         let (mut relay, _feed) = Station::relay(&rig);
         let [sent, _] = relay.meet(&mut current, Contact { loss: 0.0, seconds: 3, ..RADIO });

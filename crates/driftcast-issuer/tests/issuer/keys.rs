@@ -12,7 +12,9 @@ fn rotation_signs_the_same_release_again_and_removes_the_old_keys() {
     let old = rig.publish("list", &v2);
     let rotation = rig.rotate(&Change::default());
     let (new, _) = rig.exported("list").unwrap();
-    assert_eq!((new.version.epoch(), rotation.resigned[0].version), (2, new.version));
+    let [shortcut, repeat] = &rotation.resigned[..] else { panic!("{:?}", rotation.resigned) };
+    assert_eq!((new.version.epoch(), repeat.version), (2, new.version));
+    assert!(shortcut.version < new.version && shortcut.sha256 == driftcast_core::sha256(&v1));
     assert_eq!(new.repeats, Some(old.version));
     assert_eq!(ReleaseBody { version: old.version, repeats: None, ..(*new).clone() }, *old);
     assert_eq!(rig.disk.files().iter().filter(|(path, _)| path.starts_with(rig.paths.keys())).count(), 3);
@@ -75,7 +77,7 @@ fn a_delegate_signs_its_classes_only_and_no_rotation_rolls_them_back() {
     let delegation = ReleaseKey::new((&key).into(), vec![class("maps")]);
     rig.rotate(&Change { delegate: vec![delegation], ..Change::default() });
     let delegate = rig.delegate(&key);
-    let delegated = rig.trust().verify_release(delegate.publish("maps", &v2).statement()).unwrap();
+    let delegated = rig.trust().verify_release(delegate.publish_urgent("maps", &v2).statement()).unwrap();
     assert!(matches!(delegate.issuer.publish(&class("list"), v2, false, rig.tick()), Err(IssuerError::NoKey { .. })));
 
     assert_eq!(rig.vouched("maps"), None, "the issuer never heard the delegate's release");

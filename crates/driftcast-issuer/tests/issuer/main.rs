@@ -5,6 +5,7 @@ mod approvers;
 mod audit;
 mod capsules;
 mod conflicts;
+mod evidence;
 mod fixture;
 mod forgotten;
 mod full_disk;
@@ -18,7 +19,9 @@ mod moves;
 mod opa;
 mod publishing;
 mod recovery;
+mod rollbacks;
 mod rollouts;
+mod shortcuts;
 mod staged;
 mod starts;
 #[path = "../support/mod.rs"]

@@ -137,7 +137,7 @@ fn a_device_refuses_a_delegates_signature_outside_its_classes_and_after_its_remo
     rig.publish("list", &v1);
     let (mut device, delegate) = (holder(&rig), rig.delegate(&key));
     delegate.tick();
-    let release = delegate.publish("maps", &v2);
+    let release = delegate.publish_urgent("maps", &v2);
     let parcel = delegate.issuer.export().unwrap();
 
     // The delegate's own issuer would refuse to sign this.
@@ -279,7 +279,7 @@ fn a_delegates_releases_outlive_a_rotation_reach_new_devices_and_raise_no_alarm(
     let delegation = ReleaseKey::new((&key).into(), vec![class("maps")]);
     rig.rotate(&Change { delegate: vec![delegation], ..Change::default() });
     let delegate = rig.delegate(&key);
-    delegate.publish("maps", &open);
+    delegate.publish_urgent("maps", &open);
     let (mut device, (mut relay, feed)) = (holder(&delegate), Station::relay(&rig));
     device.meet(&mut relay, RADIO);
     relay.tend(&feed);

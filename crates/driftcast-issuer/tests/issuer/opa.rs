@@ -131,8 +131,11 @@ fn a_staged_bundle_is_checked_like_any_other_and_counts_for_the_classs_kind() {
         let terms = RolloutTerms { audience: "5%".parse().unwrap(), not_before: None };
         rig.issuer.stage(&class("door"), bundle(files), terms, rig.tick())
     };
-    stage(&[DATA, ROOTS, SIGNATURE]).unwrap();
+    assert!(matches!(stage(&[DATA, ROOTS, SIGNATURE]), Err(IssuerError::Opa(Refusal::NoWayBack(_)))));
+    stage(&[DATA, ROOTS]).unwrap();
     assert!(matches!(stage(&[DATA]), Err(IssuerError::Opa(Refusal::RootsDropped(_)))));
-    assert_eq!(decide(&rig, Content::General), Err(Refusal::NoEmptyBundle(class("door"))));
-    assert_eq!(decide(&rig, Content::EmptyForOpa(bundle(&[NO_DATA, ROOTS, SIGNATURE]))).unwrap().rollout, None);
+    let empty = bundle(&[NO_DATA, ROOTS, SIGNATURE]);
+    assert_eq!(decide(&rig, Content::EmptyForOpa(empty.clone())).unwrap().rollout, None);
+    stage(&[DATA, ROOTS, SIGNATURE]).unwrap();
+    assert_eq!(decide(&rig, Content::General).unwrap().opa.clone().unwrap().empty_bundle, Some(empty));
 }

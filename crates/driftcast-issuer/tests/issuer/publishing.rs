@@ -143,7 +143,9 @@ fn a_rollback_is_a_new_decision_for_any_kept_version_even_across_rotations() {
     let repeats = [(); 2].map(|()| rig.rotate(&Change::default()).resigned[0].version);
     let roll_back = |version| {
         let decision = Decision { content: Content::Earlier(version), urgent: true, now: rig.tick() };
-        rig.issuer.decide(rig.issuer.begin(&class("list")).unwrap(), &decision, &|_| ()).map(|made| made.release)
+        let rollbacks = rig.issuer.history().unwrap().into_iter().filter(|it| it.urgent).map(|it| it.version);
+        let issuer = rig.undoing(rollbacks);
+        issuer.decide(issuer.begin(&class("list")).unwrap(), &decision, &|_| ()).map(|made| made.release)
     };
     assert!(matches!(roll_back(published[0]), Err(IssuerError::NoVersion { kept, .. }) if kept.len() == KEPT_VERSIONS));
     for (version, index) in [(published[1], 1), (repeats[0], KEPT_VERSIONS), (published[5], 5)] {

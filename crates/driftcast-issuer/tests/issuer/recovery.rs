@@ -142,6 +142,18 @@ fn a_full_disk_refuses_a_publication_and_still_serves_the_last() {
 }
 
 #[test]
+fn a_restored_backup_builds_no_other_bundle_on_what_was_superseded() {
+    let (rig, [v1, v2, v3]) = (Rig::new(1), versions());
+    rig.publish("list", &v1);
+    let backup = rig.disk.snapshot(&rig.paths.dir);
+    let lost = rig.publish_urgent("list", &v2);
+    rig.disk.restore(&backup);
+    rig.clock.set(START);
+    let next = rig.publish_urgent("list", &v3);
+    assert!(next.version > lost.version && next.log_start > lost.position() && next.segments.is_empty());
+}
+
+#[test]
 fn a_restored_backup_neither_sends_nor_builds_on_what_was_superseded() {
     let (rig, [v1, v2, v3]) = (Rig::new(1), versions());
     rig.publish("list", &v1);
@@ -156,8 +168,9 @@ fn a_restored_backup_neither_sends_nor_builds_on_what_was_superseded() {
     assert!(!rig.hear(&lost));
     assert_eq!(rig.issuer.history().unwrap().len(), 3, "the floor has the log too");
 
+    assert!(matches!(rig.issuer.publish(&class("list"), v3, false, rig.tick()), Err(IssuerError::SetBack(_))));
     rig.clock.set(START);
-    let next = rig.publish("list", &v3);
+    let next = rig.publish("list", &v2);
     assert!(next.version > lost.version && next.log_start > lost.position() && next.segments.is_empty());
     assert_eq!((next.urgent, rig.vouched("list")), (lost.version, Some(next.version)));
 }

@@ -47,7 +47,9 @@ fn files_that_came_from_an_outage_are_removed_once_nothing_names_them() {
     let payloads = || bucket.files().into_iter().filter(|(path, _)| path.starts_with("/bucket/payloads"));
     let before: Vec<_> = payloads().collect();
     first.issuer.settle(&class("list"), revoked.unwrap().release.version).unwrap();
-    (0..KEPT_VERSIONS as u64).for_each(|seed| _ = first.publish("list", &noise(seed, 9000)));
+    // The latest revocation stays, so another must follow.
+    first.publish_urgent("list", &noise(0, 9000));
+    (1..KEPT_VERSIONS as u64).for_each(|seed| _ = first.publish("list", &noise(seed, 9000)));
     assert!(!before.is_empty() && payloads().all(|file| !before.contains(&file)));
 }
 

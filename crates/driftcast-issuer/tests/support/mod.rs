@@ -13,7 +13,7 @@ use driftcast_core::payload::PayloadSpec;
 use driftcast_core::statement::{Release, Trust};
 use driftcast_core::{Bytes, ClassName, Timestamp, Version, log, patch, sha256};
 use driftcast_issuer::keys::Key;
-use driftcast_issuer::{Change, Issuer, IssuerError, Joining, Paths, Revocation, Rotation, Setup, Standing};
+use driftcast_issuer::{Change, Consent, Issuer, IssuerError, Joining, Paths, Revocation, Rotation, Setup, Standing};
 use driftcast_store::FakeDisk;
 
 /// In January 2027.
@@ -37,6 +37,11 @@ pub fn revocation() -> Change {
 }
 
 impl Rig {
+    /// The issuer, for an urgent rollback that may undo these revocations.
+    pub fn undoing(&self, versions: impl IntoIterator<Item = Version>) -> Issuer {
+        self.issuer.clone().with_consent(Consent { undo: Vec::from_iter(versions), ..Consent::default() })
+    }
+
     pub fn new(seed: u64) -> Self {
         Self::with(seed, &quick())
     }

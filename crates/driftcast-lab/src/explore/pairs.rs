@@ -127,10 +127,17 @@ struct Signed<'a>(BTreeMap<(&'a str, u64), (usize, bool)>);
 impl<'a> Signed<'a> {
     fn in_record(scenario: &Scenario, events: &'a [Event]) -> Self {
         let (mut signed, mut last) = (BTreeMap::new(), BTreeMap::new());
+        let mut last_urgent = BTreeMap::new();
         for event in events {
             match &event.kind {
-                EventKind::Published { bundle, class, version, .. } => {
+                // A shortcut's high version says nothing of who must take it.
+                EventKind::Resigned { class, sha256, .. }
+                    if last_urgent
+                        .get(class)
+                        .is_some_and(|(it, hash)| hash == sha256 && last.get(class) != Some(it)) => {}
+                EventKind::Published { bundle, class, version, sha256 } => {
                     last.insert(class, *bundle);
+                    last_urgent.extend(scenario.bundles[*bundle].urgent.then_some((class, (*bundle, *sha256))));
                     signed.insert((class.as_str(), *version), (*bundle, scenario.bundles[*bundle].urgent));
                 }
                 EventKind::Resigned { class, version, .. } => {

@@ -29,7 +29,11 @@ impl Budgets {
     pub fn new(scenario: &Scenario, ports: &[Port]) -> Self {
         let account = |port: &Port| {
             let link = &scenario.links[port.link];
-            let meter = Meter::new(link.budget_bytes_per_day?, link.mtu + link.frame_overhead, Saved::default(), at(0));
+            let mut meter =
+                Meter::new(link.budget_bytes_per_day?, link.mtu + link.frame_overhead, Saved::default(), at(0));
+            if port.peer.is_some() {
+                meter.allow_advances();
+            }
             Some((port.link, Account { meter, frame_overhead: link.frame_overhead }))
         };
         let accounts: BTreeMap<_, _> = ports.iter().filter_map(account).collect();

@@ -70,8 +70,8 @@ impl Operator<'_> {
         // The operator passes `--unheard`, and does not wait for an issuer that has lost its state to hear the fleet.
         let decision = Decision { content, urgent: urgent || start.is_blind(), now: self.now };
         match issuer.decide(start, &decision, &|_| ()) {
-            // The operator looks at the conflict, and does as the refusal says.
-            Err(IssuerError::Unreviewed { class, .. }) => {
+            // The operator looks at the conflict or the loss, and does as the refusal says.
+            Err(IssuerError::Unreviewed { class, .. } | IssuerError::SetBack(class)) => {
                 issuer.decide(issuer.begin(&class)?, &Decision { urgent: true, ..decision }, &|_| ())
             }
             made => made,

@@ -188,9 +188,10 @@ impl Device {
     pub fn poll_task(&mut self, now_us: u64) -> Option<Task> {
         let program = self.program.as_mut()?;
         let work = match program.node.poll_job() {
-            Some(job) => Work::Job(job, program.store.clone()),
+            Some(job) => Work::Job(Box::new(job), program.store.clone()),
             None => {
-                Work::Errand(self.publisher.as_mut()?.errand(&self.clocks, now_us, &program.node, &*self.home.drive)?)
+                let errand = self.publisher.as_mut()?.errand(&self.clocks, now_us, &program.node, &*self.home.drive)?;
+                Work::Errand(Box::new(errand))
             }
         };
         let task = Task { life: self.life, setup: self.setup.clone(), work };

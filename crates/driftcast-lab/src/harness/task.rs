@@ -22,8 +22,8 @@ pub struct Task {
 }
 
 pub(super) enum Work {
-    Job(Job, Arc<Store>),
-    Errand(Errand),
+    Job(Box<Job>, Arc<Store>),
+    Errand(Box<Errand>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

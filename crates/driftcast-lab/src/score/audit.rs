@@ -206,6 +206,10 @@ impl<'a> Audit<'a> {
             self.fail(Promise::Rollout, time, format!("activated {} {version}, {offence}", self.name(class)));
         }
         self.active.insert(class, version);
+        let had = self.floor.get(&class).and_then(|floor| self.ledger.releases.get(&(class, *floor)));
+        if self.ledger.shortcuts.get(&(class, version)).is_some_and(|bundle| Some(bundle) < had) {
+            self.fail(Promise::Monotonic, time, format!("{} went back to the shortcut {version}", self.name(class)));
+        }
         let floor = *self.floor.entry(class).and_modify(|floor| *floor = version.max(*floor)).or_insert(version);
         if version < floor {
             self.fail(Promise::Monotonic, time, format!("{} went from {floor} to {version}", self.name(class)));

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::io;
 
 use anyhow::{Context, Result, ensure};
+use driftcast_core::Version;
 
 use super::rollouts::{Part, Role, Rollouts};
 use super::world::{Place, World};
@@ -63,6 +64,8 @@ pub(super) struct Ledger {
     pub history: BTreeMap<Class, Vec<(u64, usize)>>,
     /// What rotations signed again.
     resigned: BTreeMap<(Class, u64), Digest>,
+    /// The bundles of those that are shortcuts, which are older than their versions suggest.
+    pub shortcuts: HashMap<(Class, u64), usize>,
     /// What thieves signed. A device cannot tell it from the issuer's own.
     pub stolen: HashMap<(Class, u64), Digest>,
     pub rollouts: Rollouts,
@@ -110,9 +113,19 @@ impl Ledger {
         self.rollouts.parts.get(&release).map_or(Place::of(bundle), |part| part.place)
     }
 
-    /// A rotation may sign again only the last bundle before it. Any other would take the policy back.
+    /// A rotation may sign again only the last bundle before it, and below that the last urgent one. Any other would take the
+    /// policy back.
     fn match_resigned(&mut self, world: &World, findings: &mut Findings) {
-        for ((class, version), sha256) in std::mem::take(&mut self.resigned) {
+        let mut resigned = std::mem::take(&mut self.resigned).into_iter().peekable();
+        while let Some(((class, version), sha256)) = resigned.next() {
+            let follows =
+                |(of, next): &(Class, u64)| *of == class && Version(*next).epoch() == Version(version).epoch();
+            let shortcut =
+                self.replaced_revocation(world, (class, version)).filter(|it| world.bundles[*it].sha256 == sha256);
+            if let Some(bundle) = shortcut.filter(|_| resigned.peek().is_some_and(|(next, _)| follows(next))) {
+                self.shortcuts.insert((class, version), bundle);
+                continue;
+            }
             let last = self.releases.iter().filter(|(release, _)| release.0 == class && release.1 < version).max();
             let part = last.and_then(|(release, _)| self.rollouts.parts.get(release)).copied();
             match last.map(|(_, &bundle)| bundle).filter(|&bundle| world.bundles[bundle].sha256 == sha256) {
@@ -127,6 +140,17 @@ impl Ledger {
                 ),
             }
         }
+        self.releases.extend(&self.shortcuts);
+    }
+
+    /// The last urgent bundle before a release, if another has followed it. A revocation of keys makes a bundle urgent too.
+    fn replaced_revocation(&self, world: &World, (class, version): (Class, u64)) -> Option<usize> {
+        let before = || self.releases.iter().filter(|(release, _)| release.0 == class && release.1 < version);
+        let is_urgent = |&(release, bundle): &(&(Class, u64), &usize)| {
+            world.scenario.bundles[*bundle].urgent || self.urgent.get(release) == Some(&release.1)
+        };
+        let (urgent, bundle) = before().filter(is_urgent).max()?;
+        before().any(|(release, other)| release > urgent && other > bundle).then_some(*bundle)
     }
 
     pub fn check_publications(&self, world: &World, findings: &mut Findings) {

@@ -106,6 +106,11 @@ fn a_large_release_crawls_past_a_hidden_liar() {
     expect_failure("100 KB at 19.2 kbit/s", is_late.then(|| "It took over ten minutes".into()));
 }
 
+#[test]
+fn slices_keep_the_ten_minutes_on_the_slowest_radio_on_many_seeds() {
+    assert_promise(SLOWEST, 4_000, &repeating(&[Source::Chopped], 0), 48);
+}
+
 /// Prints the table of `journal/hidden-liar.md`.
 #[test]
 #[ignore = "it takes minutes"]

@@ -11,6 +11,8 @@ mod fake;
 #[cfg(feature = "fake-disks")]
 mod fake_file;
 mod inode;
+mod lease;
+mod mounts;
 mod overlay;
 mod real;
 #[cfg(feature = "fake-disks")]
@@ -30,6 +32,7 @@ pub use cuttable::CuttableDisk;
 #[cfg(feature = "fake-disks")]
 pub use fake::{FakeDisk, Splitter};
 pub use inode::Inode;
+pub use lease::{Lease, LeaseWatch};
 pub use real::RealDisk;
 
 /// How a sync fails on a directory that we may not list, on a read-only image such as squashfs, or on a disk that has
@@ -76,6 +79,12 @@ pub trait Disk: Send + Sync {
     /// when the guard is dropped or the process dies.
     fn lock(&self, path: &Path, wait: Wait) -> io::Result<Lock>;
 
+    /// Takes a lease on a directory, or fails with `WouldBlock`. Tries with one watch outlast a paused holder. A
+    /// simulated disk has no leases, since nothing is paused there.
+    fn lease(&self, _dir: &Path, _watch: &mut LeaseWatch) -> io::Result<Lease> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
     /// What tells a file from a copy of it, if the disk can say. It outlives renames, appends and changes of owner.
     fn identity(&self, _path: &Path) -> io::Result<Option<String>> {
         Ok(None)
@@ -116,8 +125,24 @@ pub trait Disk: Send + Sync {
         None
     }
 
+    /// Whether `dir` is known to be the top directory of a mounted file system, and so is no bare mount point.
+    fn is_top_of_file_system(&self, _dir: &Path) -> bool {
+        false
+    }
+
+    /// The [top directory](Self::is_top_of_file_system) of the file system that `dir` is on, or would be made on.
+    /// One in RAM gives none, since each boot empties it.
+    fn top_above(&self, _dir: &Path) -> Option<PathBuf> {
+        None
+    }
+
     /// How much more this process may write under `dir`, if the disk can say.
     fn free_bytes(&self, _dir: &Path) -> Option<u64> {
+        None
+    }
+
+    /// The machine's clock, which may be wrong. A simulated disk has none.
+    fn now(&self) -> Option<driftcast_format::Timestamp> {
         None
     }
 

@@ -11,7 +11,7 @@ use std::thread;
 use bytes::Bytes;
 use driftcast_format::{Blob, ReadAt};
 
-use super::{Access, Disk, Entry, Inode, Lock, Unsynced, Wait, if_present};
+use super::{Access, Disk, Entry, Inode, Lease, LeaseWatch, Lock, Unsynced, Wait, if_present};
 
 /// A thread that only waits for a sync needs little, and a small device's limit on address space counts all of it.
 const SYNC_STACK_BYTES: usize = 64 << 10;
@@ -21,6 +21,11 @@ const SYNC_STACK_BYTES: usize = 64 << 10;
 pub struct RealDisk;
 
 impl RealDisk {
+    /// Whether the file system of `dir` is known to be read-only for every process.
+    pub fn is_read_only(dir: &Path) -> bool {
+        super::mounts::is_read_only(dir)
+    }
+
     /// An open file's bytes, up to its present length.
     pub fn blob(file: File) -> io::Result<Blob> {
         let len = file.metadata()?.len();
@@ -47,11 +52,24 @@ impl Disk for RealDisk {
         super::overlay::is_in_ram(dir).then(|| self.boot_id())?
     }
 
+    fn is_top_of_file_system(&self, dir: &Path) -> bool {
+        super::mounts::is_top_of_file_system(dir)
+    }
+
+    fn top_above(&self, dir: &Path) -> Option<std::path::PathBuf> {
+        super::mounts::top_above(dir)
+    }
+
     fn free_bytes(&self, dir: &Path) -> Option<u64> {
         // A file system with no set size, such as ramfs, reports no blocks at all.
         let stats = rustix::fs::statvfs(dir).ok().filter(|stats| stats.f_blocks > 0)?;
         let blocks = if rustix::process::geteuid().is_root() { stats.f_bfree } else { stats.f_bavail };
         Some(blocks.saturating_mul(stats.f_frsize))
+    }
+
+    fn now(&self) -> Option<driftcast_format::Timestamp> {
+        let unix_ms = std::time::UNIX_EPOCH.elapsed().ok()?.as_millis();
+        Some(driftcast_format::Timestamp::from_unix_ms(unix_ms.try_into().ok()?))
     }
 
     fn inode(&self, path: &Path) -> io::Result<Option<Inode>> {
@@ -175,6 +193,10 @@ impl Disk for RealDisk {
         Ok(entries)
     }
 
+    fn lease(&self, dir: &Path, watch: &mut LeaseWatch) -> io::Result<Lease> {
+        Lease::try_take(dir, watch)
+    }
+
     fn lock(&self, path: &Path, wait: Wait) -> io::Result<Lock> {
         let file = File::open(path)?;
         match wait {
@@ -185,7 +207,7 @@ impl Disk for RealDisk {
     }
 }
 
-struct Held(File);
+pub(super) struct Held(pub File);
 
 impl Drop for Held {
     fn drop(&mut self) {

@@ -76,6 +76,21 @@ fn a_start_does_not_join_a_later_stage_of_the_active_bytes() {
 }
 
 #[test]
+fn bytes_that_an_earlier_release_may_have_given_do_not_show_that_a_stage_was_joined() {
+    let (earlier, [general, _]) = (bundle("list", 2), rollout(100));
+    for (is_damaged, loses_floor) in [(true, false), (false, true), (true, true)] {
+        let (device, later) = (Device::holding(0, &[]), general.release());
+        let (store, _) = device.start();
+        activate(&store, &earlier).unwrap();
+        store.write(&Key::of_release(later), later.statement().to_bytes().into()).unwrap();
+        is_damaged.then(|| store.write(&Key::of_release(earlier.release()), Default::default()).unwrap());
+        drop(store);
+        loses_floor.then(|| device.disk.remove_tree(&device.paths.floor));
+        device.start().0.activate(&general).unwrap();
+    }
+}
+
+#[test]
 fn an_old_floor_rises_to_the_last_of_several_cached_versions_of_the_active_bytes() {
     let halt = signed(&TRUST, "list", 300, content("list", 1));
     let ([general, staged], [_, widened]) = (rollout(100), rollout(300));

@@ -51,7 +51,7 @@ fn main() -> Result<()> {
     let args = Args::parse();
     ensure!(usize::from(args.trucks) + OTHER_FILES <= most_open_files(), "the limit of open files is too low");
     ensure!(args.bind.port() > 0 && args.bind.port().checked_add(args.trucks).is_some(), "the ports do not fit");
-    let (trust, mut crew) = (driftcast::files::read_trust(&args.trust)?, Crew::default());
+    let (trust, mut crew) = (driftcast::files::read_trust_file(&args.trust)?.trust, Crew::default());
     let (board, record) = (Arc::new(Board::default()), Arc::new(Record::start(args.trucks.into())));
     for thread in 0..args.threads {
         let link = |number| {

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use driftcast_core::node::{Coverage, Event, ImportReport, Node};
 use driftcast_core::parcel::OpenParcel;
+use driftcast_core::payload::PayloadSpec;
 use driftcast_core::{ClassName, Now};
 use driftcast_store::{Store, locked};
 
@@ -19,14 +20,17 @@ use crate::link::TransportReport;
 const ANSWER_LIMIT: Duration = Duration::from_secs(5);
 /// Checking a parcel's signatures, or storing its bundles, on a slow device.
 const PARCEL_LIMIT: Duration = Duration::from_secs(120);
+/// A mirror's writer reports after each short step, so this long a silence means that it has stalled.
+const MIRROR_LIMIT: Duration = Duration::from_secs(30);
 
 /// Reaches a running daemon from any thread.
 #[derive(Clone)]
 pub struct Handle {
     pub(super) caller: Caller,
     storage: Arc<Store>,
-    mirrors: Arc<Mutex<BTreeMap<String, TransportReport>>>,
+    mirrors: Arc<Mutex<BTreeMap<String, (TransportReport, Instant)>>>,
     issuer: Arc<Mutex<Option<IssuerReport>>>,
+    troubles: Arc<Mutex<BTreeMap<String, String>>>,
     hooks: Arc<Mutex<Option<BTreeMap<ClassName, HookRecord>>>>,
     opa_faults: Arc<Mutex<Option<BTreeMap<ClassName, OpaFault>>>>,
 }
@@ -46,6 +50,7 @@ impl Handle {
             storage,
             mirrors: Arc::default(),
             issuer: Arc::default(),
+            troubles: Arc::default(),
             hooks: Arc::default(),
             opa_faults: Arc::default(),
         }
@@ -60,16 +65,28 @@ impl Handle {
     /// What `device status` shows. Unlike the command, it does not hash the active bundles.
     pub fn report(&self) -> Result<Report> {
         let mut report = self.caller.ask(ANSWER_LIMIT, |relay, now| relay.report(now))?;
-        report.transports.extend(locked(&self.mirrors).values().cloned());
+        report.transports.extend(locked(&self.mirrors).values().map(|(told, at)| match at.elapsed() {
+            silence if silence < MIRROR_LIMIT => told.clone(),
+            silence => {
+                let problem = Some(format!("its disk or bucket has held the writer up for {} s", silence.as_secs()));
+                TransportReport { up: false, problem, ..told.clone() }
+            }
+        }));
         let (issuer, hooks) = (*locked(&self.issuer), locked(&self.hooks).clone());
         let opa_faults = locked(&self.opa_faults).clone();
         let (storage_used_bytes, floor_trouble) = (self.storage.usage().used_bytes, self.storage.floor_trouble());
-        Ok(Report { storage_used_bytes, floor_trouble, issuer, hooks, opa_faults, ..report })
+        let troubles = locked(&self.troubles).values().cloned().collect();
+        Ok(Report { storage_used_bytes, floor_trouble, issuer, troubles, hooks, opa_faults, ..report })
     }
 
     /// How many devices have each recent release. `None` unless [`Node::start_counting`] has been called.
     pub fn coverage(&self) -> Result<Option<Coverage>> {
         self.caller.ask(ANSWER_LIMIT, |relay, now| relay.coverage(now))
+    }
+
+    /// See [`Link::sound_peers`](crate::link::Link::sound_peers).
+    pub(crate) fn sound_peers(&self) -> Result<Option<bool>> {
+        self.caller.ask(ANSWER_LIMIT, Relay::sound_peers)
     }
 
     /// Has the node count, from before its first frame.
@@ -99,11 +116,24 @@ impl Handle {
 
     /// Sets what reports say of a mirror that the daemon keeps.
     pub(crate) fn tell_of_mirror(&self, report: TransportReport) {
-        locked(&self.mirrors).insert(report.name.clone(), report);
+        locked(&self.mirrors).insert(report.name.clone(), (report, Instant::now()));
+    }
+
+    /// See [`Node::doubt_payload`].
+    pub(crate) fn doubt_payload(&self, spec: PayloadSpec) {
+        self.caller.tell(move |relay, now| relay.node.doubt_payload(now, spec));
     }
 
     pub(crate) fn storage(&self) -> Arc<Store> {
         self.storage.clone()
+    }
+
+    /// Sets or ends the trouble of one `part` of the daemon, as a whole sentence. It fails `issuer status` while it lasts.
+    pub fn tell_of_trouble(&self, part: &str, trouble: Option<String>) {
+        match trouble {
+            Some(trouble) => locked(&self.troubles).insert(part.into(), trouble),
+            None => locked(&self.troubles).remove(part),
+        };
     }
 
     /// Sets what reports say of the issuer from now on.
@@ -120,7 +150,11 @@ impl Handle {
 
     /// Everything that the node could pass on. The payloads are hashed on the caller's thread.
     pub fn export(&self) -> Result<OpenParcel> {
-        Ok(self.with_node(|node, _| node.export())?.open(&*self.storage))
+        let export = self.with_node(|node, _| node.export())?;
+        let (listed, parcel) = (export.payloads().to_vec(), export.open(&*self.storage));
+        let is_left_out = |spec: &PayloadSpec| !parcel.payloads.iter().any(|payload| spec.matches(&payload.sha256));
+        listed.into_iter().filter(is_left_out).for_each(|spec| self.doubt_payload(spec));
+        Ok(parcel)
     }
 
     /// Waits until the node has no job under way. One that serves without a pause may never get

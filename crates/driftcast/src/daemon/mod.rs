@@ -20,7 +20,7 @@ use anyhow::{Context, Result};
 use driftcast_core::node::{Config, Node, Profile};
 use driftcast_core::statement::{Draw, GroupName, Release, Trust, TrustFile};
 use driftcast_core::storage::Recovered;
-use driftcast_store::{BundleCheck, Paths, RealDisk, Store, saved_draw};
+use driftcast_store::{BundleCheck, Paths, RealDisk, Store, saved_draw, saved_none_yet};
 use tracing::warn;
 
 pub use crate::host::memory::memory_limit_bytes;
@@ -52,6 +52,7 @@ pub(crate) fn start_node(clock: &mut Clock, paths: &Paths, config: Profile, reco
     let mut node =
         clock.start_node_as(Profile { draw: saved.unwrap_or(Draw::LAST), ..config }, recovered, getrandom::u64()?);
     node.offer_draw(saved.unwrap_or(getrandom::u64()?.into()));
+    node.recall_none_yet(saved_none_yet(&RealDisk, paths));
     Ok(node)
 }
 
@@ -67,7 +68,8 @@ impl Daemon {
     /// Opens the links, recovers the store, and saves the floor's place, the classes, the groups and the cap
     /// for the `driftcast device` commands. A link that is refused leaves the disk untouched.
     pub fn open(setup: Setup) -> Result<Self> {
-        Self::open_from(setup, Vec::new())
+        let newest = TrustFile::from(setup.trust.clone()).newest;
+        Self::open_from(setup, newest)
     }
 
     /// As [`Self::open`]. A device without its floor takes nothing older than `newest`, the releases of its trust file.

@@ -12,7 +12,7 @@ use tracing::{info, warn};
 use super::lanes::Lanes;
 use super::wait::{Waiter, Woken};
 use super::{Clock, DaemonState, Report, sys};
-use crate::link::{self, Inbox, Link, LinkSpec};
+use crate::link::{self, Inbox, Link, LinkSpec, Resolved};
 
 /// How often the links are looked after, and the node is shown the wall clock.
 const TICK_US: u64 = 1_000_000;
@@ -41,7 +41,7 @@ pub struct Relay {
     pub refused_reload: Option<String>,
     links: Vec<Link>,
     /// The links that were closed for a change which then failed, and would not open again, with the data directory.
-    lost_links: Vec<(LinkSpec, PathBuf)>,
+    lost_links: Vec<(Resolved, PathBuf)>,
     lanes: Lanes,
     waiter: Waiter,
     pub clock: Clock,
@@ -137,6 +137,7 @@ impl Relay {
             !self.waiter.hears_network_changes() && (now.uptime.0 / TICK_US).is_multiple_of(BLIND_LOOK_TICKS);
         let network_changed = std::mem::take(&mut self.network_changed) || must_look;
         std::mem::take(&mut self.lost_links).into_iter().for_each(|(spec, data)| self.reopen(spec, &data, now));
+        link::share_room(&mut self.links, &self.node);
         for link in &mut self.links {
             link.maintain(&mut self.node, now, network_changed);
         }
@@ -150,14 +151,15 @@ impl Relay {
     }
 
     /// Changes to the links of `specs`, or keeps the old ones if any is refused. One that stays the same is not disturbed.
-    pub fn change_links(&mut self, specs: &[LinkSpec], data: &Path, now: Now) -> Result<()> {
+    pub fn change_links(&mut self, specs: &[LinkSpec], mut new: Vec<Resolved>, data: &Path, now: Now) -> Result<()> {
         // These go first, since a new link may need the port or the budget's file of an old one.
         let gone: Vec<_> = self.links.extract_if(.., |link| !specs.contains(link.spec())).collect();
-        let former: Vec<_> = gone.iter().map(|link| link.spec().clone()).collect();
+        let former: Vec<_> = gone.iter().map(|link| link.resolved.clone()).collect();
         gone.into_iter().for_each(|link| link.remove(&mut self.node, now));
         self.next_tick = now.uptime;
-        let new = specs.iter().filter(|spec| self.links.iter().all(|link| link.spec() != *spec));
-        let opened: Result<Vec<_>> = new.map(|spec| Link::new(spec.clone(), data, &self.waiter.waker(), now)).collect();
+        new.retain(|new| !self.has_link(&new.spec));
+        let opened: Result<Vec<_>> =
+            new.into_iter().map(|new| Link::open(new, data, &self.waiter.waker(), now)).collect();
         let opened = opened.inspect_err(|_| former.into_iter().for_each(|spec| self.reopen(spec, data, now)))?;
         self.lost_links.clear();
         self.links.extend(opened);
@@ -165,8 +167,12 @@ impl Relay {
         Ok(())
     }
 
-    fn reopen(&mut self, spec: LinkSpec, data: &Path, now: Now) {
-        match Link::new(spec.clone(), data, &self.waiter.waker(), now) {
+    pub fn has_link(&self, spec: &LinkSpec) -> bool {
+        self.links.iter().any(|link| link.spec() == spec)
+    }
+
+    fn reopen(&mut self, spec: Resolved, data: &Path, now: Now) {
+        match Link::open(spec.clone(), data, &self.waiter.waker(), now) {
             Ok(link) => self.links.push(link),
             Err(_) => self.lost_links.push((spec, data.into())),
         }
@@ -204,6 +210,10 @@ impl Relay {
         }
     }
 
+    pub fn sound_peers(&mut self, now: Now) -> Option<bool> {
+        self.links.iter_mut().filter_map(|link| link.sound_peers(&mut self.node, now)).max()
+    }
+
     pub fn coverage(&self, now: Now) -> Option<Coverage> {
         self.node.coverage(now, &link::claims(&self.links))
     }
@@ -215,6 +225,7 @@ impl Relay {
         self.subscribers.clear();
         let started = self.clock.now();
         self.links.drain(..).for_each(|link| link.close(started));
+        self.clock.tell_hardware_lead(&mut self.node, started);
         // Symbols are saved at once, in case a long job outlasts the limit, and again after it.
         for grace_us in [0, INDEX_GRACE_US] {
             self.node.flush(self.clock.now());

@@ -31,6 +31,9 @@ pub struct Report {
     /// Only `issuer run` has one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub issuer: Option<IssuerReport>,
+    /// What keeps `issuer run` from sending the newest releases.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub troubles: Vec<String>,
     /// Only a daemon that could have hooks says anything of them.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub hooks: Option<BTreeMap<ClassName, HookRecord>>,
@@ -127,6 +130,7 @@ impl Report {
             transports: Vec::new(),
             counters: node.counters().clone(),
             issuer: None,
+            troubles: Vec::new(),
             hooks: None,
             opa_faults: None,
         }

@@ -1,40 +1,45 @@
 //! `device import`: bundles carried by hand, whether or not the daemon runs. No parcel is held in memory.
 
-use std::collections::BTreeMap;
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, Read};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use driftcast_core::ClassName;
-use driftcast_core::node::{ClassState, ClassStatus, ImportReport, RolloutState, Status};
+use driftcast_core::node::{Carriage, ClassState, ClassStatus, ImportReport, RolloutState, Status};
 use driftcast_core::parcel::OpenParcel;
 use driftcast_core::statement::{Kind, Release, ReleaseBody};
+use driftcast_core::storage::Recovered;
+use driftcast_core::{ClassName, Version};
 use driftcast_store::{Paths, RealDisk, Store, inspect, settle};
 
 use super::owner::{MakesFloor, as_owner};
-use super::place::{has_entries, has_floor, last_config, refuse_damaged_settings};
+use super::place::{has_entries, has_floor, last_config};
 use super::rollout_text::sentence;
+use super::terms::Terms;
 use super::{CarryArgs, Place};
+use crate::config::Rereader;
 use crate::daemon::control::{self, Request};
-use crate::daemon::{Clock, memory_limit_bytes, start_node};
+use crate::daemon::{Clock, memory_limit_bytes, settings, start_node};
 use crate::services::checks::{CheckArgs, Checker};
 
 pub const PATIENCE: Duration = Duration::from_secs(300);
 /// A parcel from a pipe is copied to a temporary file, since it is read twice. This is four times the default cap.
 const MAX_PIPED_BYTES: u64 = 1_000_000_000;
 
-pub fn import(args: &CarryArgs) -> Result<()> {
+pub fn import(args: &CarryArgs, rereader: Rereader) -> Result<()> {
+    let terms = args.place.config.as_deref().map(|file| Terms::read(rereader, file)).transpose()?;
     let named = || format!("cannot import {}", args.file.display());
     let file = File::open(&args.file).map_err(Into::into).and_then(seekable).with_context(named)?;
     let parcel = OpenParcel::read(RealDisk::blob(file.try_clone()?)?).with_context(named)?;
     let brought: BTreeMap<_, _> = releases(&parcel).into_iter().map(|it| (it.class.clone(), it)).collect();
-    let (report, status) = take_all(&args.place, &file, &parcel, &brought).with_context(named)?;
+    let (report, status) = take_all(&args.place, terms.as_ref(), &file, &parcel, &brought).with_context(named)?;
     println!("{} statements were new, and {} were known or superseded", report.accepted, report.not_newer);
     // Only the disk can say what has happened. The node knows why something has not.
     let saved = args.place.inspect_running()?.state;
-    let mut faults = Vec::new();
+    let mut faults = unrelayed(&args.place, &parcel, &status, &saved);
     for (name, class) in &status.classes {
         let is_missed = |release: &&ReleaseBody| {
             class.state != ClassState::Relaying && !saved.active.iter().any(|active| stands_for(active, release))
@@ -52,7 +57,9 @@ pub fn import(args: &CarryArgs) -> Result<()> {
         if let Some(rollout) = &class.rollout {
             let is_brought = brought.get(name).is_some_and(|release| release.top_version() == rollout.version);
             let said = format!("{name}: {}", sentence(rollout));
+            let is_partial = rollout.progress.is_some_and(|progress| !progress.is_complete());
             match rollout.state {
+                RolloutState::Scheduled | RolloutState::AwaitsTime if is_brought && is_partial => faults.push(said),
                 RolloutState::Fetching | RolloutState::Rejected | RolloutState::Blocked if is_brought => {
                     faults.push(said)
                 }
@@ -77,6 +84,23 @@ pub fn import(args: &CarryArgs) -> Result<()> {
     Ok(())
 }
 
+/// The parcel's revocations that the device only relays, and had no room for. A class that merely had one long ago may be
+/// left out to keep to the cap.
+fn unrelayed(place: &Place, parcel: &OpenParcel, status: &Status, saved: &Recovered) -> Vec<String> {
+    let node = LazyCell::new(|| Clock::default().start_node_as(last_config(&place.data), saved.clone(), 0));
+    let fault = |release: ReleaseBody| {
+        let (name, urgent) = (&release.class, release.urgent);
+        status.classes.get(name).filter(|class| class.state == ClassState::Relaying && urgent != Version::NONE)?;
+        let why = match (node.carriage(name, urgent), &status.storage_trouble) {
+            (Carriage::Lacked | Carriage::Roomless, Some(trouble)) => trouble,
+            (Carriage::Roomless, None) if release.decision() == urgent => "the storage cap leaves no room for it",
+            _ => return None,
+        };
+        Some(format!("{name}: the urgent version {urgent} cannot be passed on: {why}"))
+    };
+    Vec::from_iter(BTreeSet::from_iter(releases(parcel).into_iter().filter_map(fault)))
+}
+
 /// What a parcel's releases say, lowest version first. Nothing is verified.
 pub fn releases(parcel: &OpenParcel) -> Vec<ReleaseBody> {
     let statements = parcel.statements.iter().filter(|statement| statement.head().kind == Kind::Release);
@@ -85,18 +109,20 @@ pub fn releases(parcel: &OpenParcel) -> Vec<ReleaseBody> {
     releases
 }
 
-/// Whether `active` is `release`, or supersedes it.
+/// Whether `active` is `release`, or supersedes it without leaving out its urgent version.
 fn stands_for(active: &Release, release: &ReleaseBody) -> bool {
     let is_same = (active.version, active.sha256) == (release.version, release.sha256);
     // A rotation signs an old decision again, with a higher version than a later decision may have.
     let is_later = active.version > release.version || active.decision() > release.decision();
-    active.class == release.class && (is_same || is_later)
+    active.class == release.class
+        && (is_same || (is_later && active.keeps_urgent(release.version.epoch(), release.urgent)))
 }
 
 /// A node reads each payload at most once, and may want one only later: when it has found damage, or another class has
 /// left room. So the parcel is offered again for as long as that helps. The report is that of the first time.
 fn take_all(
     place: &Place,
+    terms: Option<&Terms>,
     file: &File,
     parcel: &OpenParcel,
     brought: &BTreeMap<ClassName, ReleaseBody>,
@@ -110,7 +136,7 @@ fn take_all(
                 ClassState::Fetching | ClassState::Recovering | ClassState::NoRoom | ClassState::Disputed
             ) && brought.get(*name).is_some_and(is_behind)
     };
-    let (report, mut status) = take_in(place, file, parcel.clone())?;
+    let (report, mut status) = take_in(place, terms, file, parcel.clone())?;
     let mut wanted_before = usize::MAX;
     loop {
         let wanted = status.classes.iter().filter(is_wanted).count();
@@ -120,17 +146,21 @@ fn take_all(
         wanted_before = wanted;
         // The daemon of an earlier release does not know this request.
         let _ = control::call(&place.data, Request::ScrubAndWait, PATIENCE);
-        status = take_in(place, file, parcel.clone())?.1;
+        status = take_in(place, terms, file, parcel.clone())?.1;
     }
 }
 
 /// Offers the parcel once. Returns the node's status when it has done all that it can.
-fn take_in(place: &Place, file: &File, parcel: OpenParcel) -> Result<(ImportReport, Status)> {
+fn take_in(place: &Place, terms: Option<&Terms>, file: &File, parcel: OpenParcel) -> Result<(ImportReport, Status)> {
     probe(place)?;
+    if let Some(terms) = terms.filter(|_| control::is_listening(&place.data)) {
+        terms.require_of_daemon(place)?;
+    }
     if let Some(answer) = control::open(&place.data, Request::Import, Some(file), PATIENCE)? {
         return Ok((serde_json::from_reader(io::BufReader::new(answer))?, super::report(place)?.status));
     }
-    as_owner(&place.paths()?, MakesFloor(false), |paths| stand_in(paths, parcel))
+    let named = place.paths()?;
+    as_owner(&named, MakesFloor(false), |paths| stand_in(paths, &named, terms, parcel))
 }
 
 fn seekable(file: File) -> Result<File> {
@@ -146,6 +176,10 @@ fn seekable(file: File) -> Result<File> {
 fn cause(release: &ReleaseBody, class: &ClassStatus, status: &Status) -> String {
     match (class.note.as_ref().or(status.storage_trouble.as_ref()), class.newest_version) {
         (Some(note), _) => note.clone(),
+        _ if class.version > Some(release.version) && class.missing_urgent_version.is_some() => {
+            "the device has a higher version, which leaves out this urgent one; publish the class again, urgently"
+                .into()
+        }
         (None, Some(newest)) if newest > release.version => {
             format!("this device knows of version {newest}, which the file does not bring")
         }
@@ -159,8 +193,11 @@ fn outcome(class: &ClassStatus) -> String {
     match (class.state, &class.note) {
         (ClassState::Current, _) => format!("version {newest} is active"),
         (ClassState::Relaying, _) => "not one of this device's classes, so only relayed".to_owned(),
-        (ClassState::Retired, _) if class.rollout.is_some() => "it has no general bundle".to_owned(),
+        (ClassState::Retired | ClassState::Empty, _) if class.rollout.is_some() => {
+            "it has no general bundle".to_owned()
+        }
         (ClassState::Retired, _) => "retired by the issuer".to_owned(),
+        (ClassState::Empty, _) if class.newest_version.is_some() => "it has no bundle".to_owned(),
         (ClassState::Empty, _) => "no version is known".to_owned(),
         (_, Some(note)) => format!("version {newest} is not active: {note}"),
         (_, None) => format!("version {newest} is not active: the file does not hold its bundle"),
@@ -173,11 +210,14 @@ pub fn probe(place: &Place) -> Result<()> {
 }
 
 /// Stands in for the daemon: takes its lock, runs the same node with the same checks, and saves everything.
-fn stand_in(paths: &Paths, parcel: OpenParcel) -> Result<(ImportReport, Status)> {
-    let mut config = last_config(&paths.data);
+/// `paths` reach the device that the user has `named`.
+fn stand_in(paths: &Paths, named: &Paths, given: Option<&Terms>, parcel: OpenParcel) -> Result<(ImportReport, Status)> {
+    let Terms { mut config, mut checks, trust } = given.cloned().map_or_else(|| Terms::recall(&paths.data), Ok)?;
+    // An import has no `--check`, so it cannot repeat those of the daemon's command line.
+    let flags = given.map_or(Ok(None), |_| CheckArgs::recall_flags(&paths.data))?;
+    flags.iter().try_for_each(|flags| checks.add_flags(flags))?;
     config.memory_bytes = memory_limit_bytes();
-    refuse_damaged_settings(&paths.data)?;
-    let (found, checks) = (inspect(&RealDisk, paths)?, CheckArgs::recall(&paths.data)?);
+    let found = inspect(&RealDisk, paths)?;
     // The floor may only be out of sight, as when a device's card is read in another machine.
     ensure!(
         has_floor(paths) || (paths.floor.is_dir() && !has_entries(&paths.active_dir())),
@@ -192,11 +232,20 @@ fn stand_in(paths: &Paths, parcel: OpenParcel) -> Result<(ImportReport, Status)>
             disbelief.explain(paths)
         );
     }
-    let (store, recovered) = Store::open(Arc::new(RealDisk), paths, &found.state.trust, config.storage_cap_bytes)?;
+    let trust = trust.unwrap_or_else(|| found.state.trust.into());
+    let (store, recovered) = Store::open_from(Arc::new(RealDisk), paths, &trust, config.storage_cap_bytes)?;
+    // Status goes by what is saved. A full disk may still have room for a revocation, so it stops nothing.
+    let remember = || {
+        settings::remember(&paths.data, named, &config, false)
+            .and_then(|()| flags.as_ref().unwrap_or(&checks).remember(&paths.data))
+    };
+    if let Some(Err(error)) = given.map(|_| remember()) {
+        eprintln!("warning: other commands do not know the config's settings: {error:#}");
+    }
     store.check_with(Checker::new(checks, &paths.data));
     let mut clock = Clock::default();
     let (mut node, now) = (start_node(&mut clock, paths, config, recovered)?, clock.now());
-    settle(&mut node, &store, now);
+    // Before any job runs, since the parcel may rule out a bundle that new settings or a date would now activate.
     let report = node.import(now, parcel);
     settle(&mut node, &store, now);
     // What is written next may succeed, and so hide why something else has failed.

@@ -52,6 +52,7 @@ pub fn check(args: &RunArgs) -> Result<()> {
 
 /// Checks the settings that a reload can change.
 pub fn check_reloadable(args: &RunArgs, setup: &Setup, ports: &Ports) -> Result<()> {
+    args.hooks.check(&args.keep.class, &args.place.data)?;
     check_links(&setup.links, ports)?;
     args.checks.find_programs()?;
     args.hooks.find_programs()?;

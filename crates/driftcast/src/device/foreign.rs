@@ -13,12 +13,13 @@ use crate::daemon::settings::{self, Saved};
 
 /// What a device may have made before its store.
 const EARLY_NAMES: [&str; 2] = ["budgets", "lock"];
-const OTHER_NAMES: [&str; 18] = [
+const OTHER_NAMES: [&str; 19] = [
     "active",
     "cache",
     "checks",
     "control.sock",
     "draw",
+    "floor-mount",
     "floor-storage",
     "format",
     "guests",

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use driftcast_core::node::{ClassState, ClassStatus};
+use driftcast_core::node::{ClassState, ClassStatus, Node, Status};
+use driftcast_store::{Disk, RealDisk};
 
 use super::place::{Place, last_config};
 use crate::daemon::control::{self, Request};
@@ -59,5 +60,25 @@ fn from_disk(place: &Place, daemon: DaemonState) -> Result<Report> {
     let (paths, mut clock) = (place.paths()?, Clock::default());
     let (node, now) = (start_node(&mut clock, &paths, last_config(&place.data), found.state)?, clock.now());
     let floor_trouble = found.disbelief.map(|disbelief| disbelief.explain(&paths));
-    Ok(Report { storage_used_bytes: found.used_bytes, floor_trouble, ..Report::of(&node, now, daemon) })
+    let mut report = Report { storage_used_bytes: found.used_bytes, floor_trouble, ..Report::of(&node, now, daemon) };
+    if let Some(free_bytes) = RealDisk.free_bytes(&paths.data).filter(|_| daemon != DaemonState::Running) {
+        note_full_disk(&mut report.status, &node, free_bytes);
+    }
+    Ok(report)
+}
+
+/// A daemon learns that a bundle does not fit by trying to write it, which a report must not do.
+fn note_full_disk(status: &mut Status, node: &Node, free_bytes: u64) {
+    for newest in node.newest_releases() {
+        let Some(class) = status.classes.get_mut(&newest.class).filter(|class| class.note.is_none()) else { continue };
+        let Some(progress) = class.progress else { continue };
+        let target = newest.staged().filter(|staged| class.newest_version == Some(staged.version)).unwrap_or(newest);
+        let needed_bytes = target.len + progress.total_bytes.saturating_sub(progress.have_bytes);
+        if needed_bytes > free_bytes && class.sha256 != Some(hex::encode(target.sha256)) {
+            class.note = Some(format!(
+                "the newest version needs {} bytes more than the disk has free",
+                needed_bytes - free_bytes
+            ));
+        }
+    }
 }

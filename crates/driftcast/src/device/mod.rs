@@ -12,6 +12,7 @@ mod rollout_text;
 mod run;
 mod status;
 mod status_text;
+mod terms;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -21,6 +22,7 @@ use clap::{Args, Subcommand};
 use driftcast_core::ClassName;
 use driftcast_core::statement::GroupName;
 use driftcast_store::{Adoption, Enrolment, RealDisk, Store};
+use tracing::level_filters::LevelFilter;
 
 pub use inspect::report;
 pub use place::{Place, has_entries, has_marker};
@@ -114,6 +116,9 @@ pub struct RunArgs {
     /// The memory that the daemon may use, in millions of bytes [default: its limit, or half of the machine's]
     #[arg(long, value_name = "MB", value_parser = clap::value_parser!(u64).range(16..=100_000_000))]
     pub memory_mb: Option<u64>,
+
+    #[arg(from_global)]
+    pub log: LevelFilter,
 }
 
 /// What a device keeps.
@@ -151,7 +156,7 @@ impl Command {
             Self::Check(args) => check::check(&args)?,
             Self::Status(args) => return status::run(&args),
             Self::Export(args) => export::export(&args)?,
-            Self::Import(args) => carry::import(&args)?,
+            Self::Import(args) => carry::import(&args, rereader)?,
         }
         Ok(ExitCode::SUCCESS)
     }

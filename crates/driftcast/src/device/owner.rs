@@ -10,11 +10,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use driftcast_store::{Access, Disk, Paths, RealDisk};
-use rustix::fs::Mode;
+use rustix::fs::{Dir, Mode, OFlags};
 use rustix::process::{Gid, Uid, geteuid, umask};
 use rustix::thread::{self, CapabilitySet, CapabilitySets};
 
-/// Whether a missing floor directory is made, where the owner may be unable to.
+/// Whether the owner is given a floor directory that is missing, or is root's and empty.
 #[derive(Clone, Copy, PartialEq)]
 pub struct MakesFloor(pub bool);
 
@@ -65,6 +65,10 @@ fn become_user(owner: &Metadata, paths: &Paths, makes_floor: MakesFloor) -> rust
         let sets = CapabilitySets { effective: kept, permitted: kept, inheritable: CapabilitySet::empty() };
         thread::set_capabilities(None, sets)
     };
+    if makes_floor.0 {
+        // The store reports a floor that it cannot use.
+        let _ = hand_over_if_blank(&paths.floor, user, group);
+    }
     let passing = thread::capabilities(None)?.permitted & CapabilitySet::DAC_OVERRIDE;
     thread::set_keep_capabilities(true)?;
     thread::set_thread_groups(&[])?;
@@ -72,12 +76,23 @@ fn become_user(owner: &Metadata, paths: &Paths, makes_floor: MakesFloor) -> rust
     thread::set_thread_res_uid(user, user, user)?;
     keep(passing)?;
     if makes_floor.0 {
-        // The store reports a floor that it cannot use.
         let _ = RealDisk.create_dir_all(&paths.floor, Access::Public);
     }
     let opened = [&paths.data, &paths.floor].map(|dir| File::open(dir.join(".")).ok());
     keep(CapabilitySet::empty())?;
     Ok(opened)
+}
+
+/// Gives away a directory that is root's and empty, as the top of a new card is. It follows no link, since the owner
+/// may have made that.
+fn hand_over_if_blank(dir: &Path, user: Uid, group: Gid) -> rustix::io::Result<()> {
+    let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    let dir = rustix::fs::open(dir.components().as_path(), flags, Mode::empty())?;
+    let found = rustix::fs::fstat(&dir)?;
+    let is_roots_alone = found.st_uid == 0 && !Mode::from_raw_mode(found.st_mode).contains(Mode::WOTH);
+    let is_blank = Dir::read_from(&dir)?
+        .all(|entry| entry.is_ok_and(|entry| [c".", c"..", c"lost+found"].contains(&entry.file_name())));
+    if is_roots_alone && is_blank { rustix::fs::fchown(&dir, Some(user), Some(group)) } else { Ok(()) }
 }
 
 /// A directory's own path is the better one for messages and for checks, wherever it works.

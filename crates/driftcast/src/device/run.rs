@@ -4,7 +4,7 @@ use std::os::unix::fs::MetadataExt;
 
 use anyhow::{Result, ensure};
 use driftcast_core::node::{Config, Node};
-use driftcast_core::statement::{FleetId, Release, TrustFile};
+use driftcast_core::statement::{Release, Trust, TrustFile};
 use driftcast_store::locked;
 use tracing::{info, warn};
 
@@ -34,7 +34,13 @@ pub fn run(args: RunArgs, rereader: Rereader) -> Result<()> {
 }
 
 fn serve(setup: Setup, newest: Vec<Release>, mut args: RunArgs, rereader: Rereader) -> Result<()> {
-    let (mirrors, fleet) = (args.mirrors.open(&setup, None)?, setup.trust.fleet());
+    if let Err(error) = args.hooks.check(&args.keep.class, &args.place.data) {
+        // A device that has run may have lost the data which shows that it once took the hook's class.
+        let floor = args.place.inspect().map(|found| found.state.floor);
+        ensure!(!floor.is_ok_and(|floor| floor.enrolled && floor.versions.is_empty()), error);
+        warn!("{error}");
+    }
+    let (mirrors, first) = (args.mirrors.open(&setup, None)?, setup.trust.clone());
     let mut daemon = Served::open_from(setup, newest, args.keep.config().groups, &args.api, args.hooks.clone())?;
     if args.battery {
         daemon.run_on_battery();
@@ -45,19 +51,23 @@ fn serve(setup: Setup, newest: Vec<Release>, mut args: RunArgs, rereader: Reread
     mirrors.start(&daemon.handle())?;
     info!("{} is ready", args.place.data.display());
     let outcome = daemon.run(|running| {
-        let (new, Setup { links, .. }) = reread(rereader, &args, fleet)?;
+        let known = running.handle.with_node(|node, _| node.trust().clone())?;
+        let (new, Setup { links, trust, config, .. }, newest) = reread(rereader, &args, [&first, &known])?;
+        let tuner = running.tuner.clone();
+        let mut tuner = locked(&tuner);
         // Only this step can still be refused, so it comes first.
-        locked(&running.tuner).change_links(links)?;
+        tuner.change_links(links)?;
+        tuner.take_trust(TrustFile { newest, ..trust.into() })?;
         // A new class must find its check in place.
-        checker.change(new.checks.clone(), &new.keep.class);
-        locked(&running.tuner).change_bundles(new.keep.config())?;
-        running.change_hooks(new.hooks.clone())?;
+        let changed = checker.change(new.checks.clone(), &new.keep.class);
+        tuner.change_node(|node, _| node.restart_checks(changed))?;
+        tuner.change_bundles(new.keep.config())?;
+        running.configure(new.hooks.clone(), config.classes.as_ref())?;
         drop(saved.take());
         saved = Some(remember(&new, running.handle.clone())?);
-        if std::mem::replace(&mut args, new).checks != args.checks {
-            running.handle.with_node(Node::check_again)?;
-        }
-        Ok(())
+        args = new;
+        // A check's program may have been mended although its command is the same.
+        tuner.change_node(Node::check_again)
     });
     checker.stop();
     outcome
@@ -73,8 +83,9 @@ fn remember(args: &RunArgs, daemon: Handle) -> Result<retry::Kept> {
     })
 }
 
-/// The settings as they are now, if a daemon with the `old` ones can change to them.
-fn reread(rereader: Rereader, old: &RunArgs, fleet: FleetId) -> Result<(RunArgs, Setup)> {
+/// The settings as they are now, if a daemon with the `old` ones can change to them. It was started with the `first`
+/// roots, and now has the `known` ones.
+fn reread(rereader: Rereader, old: &RunArgs, [first, known]: [&Trust; 2]) -> Result<(RunArgs, Setup, Vec<Release>)> {
     let new: RunArgs = rereader.read()?;
     refuse_changes([
         ("data or floor", (&new.place.data, &new.place.floor) == (&old.place.data, &old.place.floor)),
@@ -83,16 +94,22 @@ fn reread(rereader: Rereader, old: &RunArgs, fleet: FleetId) -> Result<(RunArgs,
         ("storage-cap-mb", new.keep.storage_cap_mb == old.keep.storage_cap_mb),
         ("memory-mb", new.memory_mb == old.memory_mb),
         ("battery", new.battery == old.battery),
+        ("log", new.log == old.log),
     ])?;
-    let (setup, _) = setup(&new)?;
-    ensure!(setup.trust.fleet() == fleet, "{} is another fleet's", new.trust.display());
+    let (setup, newest) = setup(&new)?;
+    let (trust, file) = (&setup.trust, new.trust.display());
+    ensure!(trust.fleet() == known.fleet(), "{file} is another fleet's");
+    ensure!(
+        trust.continues(known) || known.continues(trust) || trust.roots() == first.roots(),
+        "the roots in {file} contradict those that this device has taken"
+    );
     check_reloadable(&new, &setup, &Ports::of_this_process())?;
-    Ok((new, setup))
+    Ok((new, setup, newest))
 }
 
 /// With the releases that the trust file lists.
 pub fn setup(args: &RunArgs) -> Result<(Setup, Vec<Release>)> {
-    args.hooks.check(&args.keep.class, &args.place.data)?;
+    args.hooks.validate()?;
     args.checks.validate(&args.keep.class)?;
     let memory_bytes = args.memory_mb.map_or_else(memory_limit_bytes, |mb| enforced_limit_bytes().min(mb * 1_000_000));
     let (TrustFile { trust, newest, .. }, links) =

@@ -25,8 +25,7 @@ pub struct StatusArgs {
 
     /// Exit with 2 unless every class is active, was issued or confirmed within TIME, and is not known to be out of force
     ///
-    /// A class is out of force once a verified release shows an urgent version that is not active. A heartbeat does not say
-    /// which versions are urgent, so until that release arrives only TIME applies.
+    /// A class is out of force once a release or a heartbeat shows an urgent version that the active one leaves out.
     #[arg(long, value_name = "TIME", value_parser = crate::services::duration)]
     max_age: Option<Duration>,
 }
@@ -35,7 +34,7 @@ pub fn run(args: &StatusArgs) -> Result<ExitCode> {
     let overview = Overview::new(report(&args.place)?, &args.place.data);
     let shown = if args.json { serde_json::to_string_pretty(&overview)? + "\n" } else { overview.to_string() };
     std::io::stdout().write_all(shown.as_bytes())?;
-    let faults = args.max_age.map(|limit| overview.faults(limit)).unwrap_or_default();
+    let faults = args.max_age.map(|limit| overview.faults_within(limit)).unwrap_or_default();
     faults.iter().for_each(|fault| eprintln!("{fault}"));
     Ok(if faults.is_empty() { ExitCode::SUCCESS } else { TOO_OLD.into() })
 }

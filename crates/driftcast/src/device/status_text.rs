@@ -72,17 +72,18 @@ impl Overview {
         });
         problems.extend(status.needs_upgrade.clone());
         problems.extend(status.storage_trouble.iter().map(|trouble| format!("storage: {trouble}")));
-        problems.extend(self.report.floor_trouble.clone());
         problems
             .extend(self.report.refused_reload.iter().map(|why| format!("the daemon keeps its old settings: {why}")));
         for (name, class) in &status.classes {
             let cause = if class.state == ClassState::Rejected { "the check has failed: " } else { "" };
             problems.extend(class.note.iter().map(|note| format!("{name}: {cause}{note}")));
-            if class.state == ClassState::Empty {
+            if class.state == ClassState::Empty && class.newest_version.is_none() {
                 problems.push(format!("{name}: no release has been heard of; is `--class` spelt as it was published?"));
             }
-            problems
-                .extend(self.why_outdated(class).filter(|_| class.note.is_none()).map(|why| format!("{name}: {why}")));
+            let is_untold = class.note.is_none()
+                && class.state != ClassState::Empty
+                && self.taken_classes().any(|(taken, _)| taken == name);
+            problems.extend(self.class_fault(class).filter(|_| is_untold).map(|why| format!("{name}: {why}")));
         }
         for (name, hook) in &self.hooks {
             let failed = |error| match hook.failures {
@@ -95,7 +96,11 @@ impl Overview {
             let due = due.filter(is_unfinished).filter(|_| self.hook_doubt(name).is_some());
             problems.extend(due.map(|due| format!("{name}: the hook has yet to finish for {due}")));
         }
-        problems.extend(self.opa_problems());
+        problems.extend(self.opa_problems().map(|fault| fault.to_string()));
+        // The lines above give more detail than the faults do, but must leave none of them out.
+        let is_told = |name: &_| problems.iter().any(|problem| problem.starts_with(&format!("{name}: ")));
+        let untold = self.faults.iter().filter(|fault| !fault.class.as_ref().is_some_and(is_told));
+        problems.extend(untold.map(ToString::to_string).collect::<Vec<_>>());
         for link in &self.report.transports {
             problems.extend(link.problem.iter().map(|problem| format!("{}: {problem}", link.name)));
         }

@@ -7,6 +7,7 @@ mod moment;
 mod page;
 mod report;
 mod sources;
+mod unlisted;
 mod words;
 
 use std::io::Write;

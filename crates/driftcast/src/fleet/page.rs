@@ -67,7 +67,11 @@ fn warnings(report: &Report) -> Markup {
 }
 
 fn name(release: &ReleaseReport) -> Markup {
-    html! { b { (release.class.as_str()) } @if release.is_urgent { " " span.urgent { "urgent" } } }
+    html! {
+        b { (release.class.as_str()) }
+        @if release.is_urgent { " " span.urgent { "urgent" } }
+        @if release.retires { " " span.muted { "retirement" } }
+    }
 }
 
 fn panels(report: &Report, release: &ReleaseReport) -> Markup {

@@ -1,17 +1,22 @@
 //! Joins the sources' counts, release by release. This is what `--json` prints, and what the page shows.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::SystemTime;
 
 use driftcast_core::node::{Counts, Coverage, ReleaseCoverage, StagedCoverage};
-use driftcast_core::statement::{Release, TrustFile};
+use driftcast_core::statement::TrustFile;
 use driftcast_core::{ClassName, Version};
+use driftcast_issuer::MAX_NAMES;
 use serde::Serialize;
 
 use super::estimate::Estimate;
-use super::sources::{Answer, MAX_RELEASES};
+use super::sources::{Answer, newest_of};
+use super::unlisted;
 use crate::words::span;
+
+/// Room for the newest release and the latest urgent one of every class that a fleet can ever have had.
+const MAX_ROWS: usize = 2 * MAX_NAMES;
 
 const CAVEATS: [&str; 6] = [
     "Trucks that no source has heard are unknown. They are in no figure here, and are the likeliest to be behind.",
@@ -22,6 +27,8 @@ const CAVEATS: [&str; 6] = [
     "Passers-by are a sample, in which trucks that drive more weigh more. Their ranges allow only for chance.",
 ];
 
+pub const UNRELEASED: &str = "has no release under the present keys, so trucks keep whatever they had of it";
+
 /// How much of the fleet has each recent release.
 #[derive(Serialize)]
 pub struct Report {
@@ -30,6 +37,8 @@ pub struct Report {
     pub(super) sources: Vec<SourceReport>,
     /// The latest first.
     pub(super) releases: Vec<ReleaseReport>,
+    /// The classes that have no release under the present keys.
+    pub(super) unreleased: BTreeSet<ClassName>,
     pub(super) caveats: [&'static str; CAVEATS.len()],
 }
 
@@ -49,6 +58,7 @@ pub struct ReleaseReport {
     pub class: ClassName,
     pub version: Version,
     pub is_urgent: bool,
+    pub retires: bool,
     pub is_newest: bool,
     /// Whether a later release lacks its revocation.
     pub is_left_out: bool,
@@ -69,8 +79,9 @@ impl Report {
         let commonest = || all().rev().max_by_key(|it| all().filter(|other| other.fleet == it.fleet).count());
         let fleet = fleet.or_else(|| Some(commonest()?.fleet.clone())).unwrap_or_default();
         let mut counted = Vec::from_iter(all().filter(|it| it.fleet == fleet));
-        let unheard = trust.map(|file| unheard(file, &counted));
-        counted.extend(&unheard);
+        let uncounted = unlisted::releases(&counted, trust);
+        counted.push(&uncounted);
+        let unreleased = unlisted::classes(&counted, trust.map(|file| &file.trust));
         let newest = newest_of(counted.iter().flat_map(|source| &source.releases));
         let mut by_release = BTreeMap::<_, Vec<_>>::new();
         for (source, release) in counted.iter().flat_map(|it| it.releases.iter().map(move |release| (*it, release))) {
@@ -78,22 +89,27 @@ impl Report {
         }
         let is_newest = |release: &ReleaseCoverage| newest[&release.class] == release.version;
         let mut kept = Vec::from_iter(by_release.into_values().rev());
-        kept.sort_by_key(|parts| (!is_newest(parts[0].1), !parts[0].1.is_urgent));
+        let urgent = newest_of(counted.iter().flat_map(|source| &source.releases).filter(|it| it.is_urgent));
+        let is_needed = |it: &ReleaseCoverage| is_newest(it) || urgent.get(&it.class) == Some(&it.version);
+        kept.sort_by_key(|parts| (!is_needed(parts[0].1), !parts[0].1.is_urgent));
         let join = |parts: &Vec<(_, _)>| ReleaseReport::join(parts, is_newest(parts[0].1), &counted);
-        let mut releases = Vec::from_iter(kept.iter().take(MAX_RELEASES).map(join));
+        let mut releases = Vec::from_iter(kept.iter().take(MAX_ROWS).map(join));
         releases.sort_by_key(|release| Reverse((release.issued_unix_s, release.version)));
-        let sources = answers.iter().map(|answer| SourceReport::of(answer, &fleet, &newest)).collect();
+        let mut latest = Vec::from_iter(kept.iter().map(|parts| parts[0].1).filter(|release| is_newest(release)));
+        latest.sort_by_key(|release| &release.class);
+        let sources = answers.iter().map(|answer| SourceReport::of(answer, &fleet, &latest)).collect();
         let made = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
-        Self { fleet, made, sources, releases, caveats: CAVEATS }
+        Self { fleet, made, sources, releases, unreleased, caveats: CAVEATS }
     }
 
     pub(super) fn counted_sources(&self) -> usize {
         self.sources.iter().filter(|source| source.problem.is_none()).count()
     }
 
-    /// Each source that is left out or behind, with the rest of a sentence that says so.
+    /// Each class without a release and each source that is left out or behind, with the rest of a sentence that says so.
     pub(super) fn warnings(&self) -> impl Iterator<Item = (&str, String)> {
-        self.sources.iter().filter_map(|source| Some((&*source.from, source.warning()?)))
+        let classes = self.unreleased.iter().map(|class| (class.as_str(), UNRELEASED.into()));
+        classes.chain(self.sources.iter().filter_map(|source| Some((&*source.from, source.warning()?))))
     }
 
     /// The latest urgent release, or else the latest of all.
@@ -103,15 +119,14 @@ impl Report {
 }
 
 impl SourceReport {
-    fn of((from, answer): &Answer, fleet: &str, newest: &BTreeMap<&ClassName, Version>) -> Self {
+    fn of((from, answer): &Answer, fleet: &str, newest: &[&ReleaseCoverage]) -> Self {
         let left_out = |problem| Self { from: from.clone(), problem: Some(problem), ..Self::default() };
         match answer {
             Err(error) => left_out(format!("{error:#}")),
             Ok(coverage) if coverage.fleet != fleet => left_out(format!("it is of another fleet, {}", coverage.fleet)),
-            Ok(Coverage { counted_s, guests, releases, .. }) => {
-                let own = newest_of(releases);
-                let lacked = newest.iter().filter(|(class, version)| own.get(*class) < Some(*version));
-                let behind_in = lacked.map(|(&class, _)| class.clone()).collect();
+            Ok(source @ Coverage { counted_s, guests, .. }) => {
+                let behind_in =
+                    newest.iter().filter(|it| has_not_heard(source, it)).map(|it| it.class.clone()).collect();
                 Self {
                     from: from.clone(),
                     problem: None,
@@ -145,7 +160,7 @@ impl ReleaseReport {
         let mut by_age = Vec::from_iter(parts.iter().map(|(_, release)| *release));
         by_age.sort_by_key(|release| release.age_s);
         let release = by_age[by_age.len() / 2];
-        let &ReleaseCoverage { ref class, version, is_urgent, issued_unix_s, age_s, .. } = release;
+        let &ReleaseCoverage { ref class, version, is_urgent, retires, issued_unix_s, age_s, .. } = release;
         // A source counts a truck with any higher version as having it, which is wrong if one of those leaves it out.
         let is_left_out = counted.iter().flat_map(|source| &source.releases).any(|it| it.leaves_out(release));
         let (parts, by_age) = if is_left_out { (&[][..], Vec::new()) } else { (parts, by_age) };
@@ -159,6 +174,7 @@ impl ReleaseReport {
             class: class.clone(),
             version,
             is_urgent,
+            retires,
             is_newest,
             is_left_out,
             issued_unix_s,
@@ -174,7 +190,7 @@ impl ReleaseReport {
 /// heard of it they are behind, since one that had it would have brought it.
 fn inferred_guests(source: &Coverage, release: &ReleaseCoverage) -> Counts {
     let later = Vec::from_iter(source.releases.iter().filter(|it| it.reaches(release)));
-    if later.is_empty() {
+    if has_not_heard(source, release) {
         return Counts { behind: source.guests, ..Counts::default() };
     }
     let heirs = later.iter().rev().take_while(|it| it.version > release.version && !it.leaves_out(release));
@@ -182,28 +198,8 @@ fn inferred_guests(source: &Coverage, release: &ReleaseCoverage) -> Counts {
     Counts { current, unknown: source.guests.saturating_sub(current), ..Counts::default() }
 }
 
-/// The trust file's releases that have reached no source, as those of one more source, which has no guests. A class that
-/// no source lists may have been retired since the file was saved, unless its release is later than all of theirs.
-fn unheard(file: &TrustFile, counted: &[&Coverage]) -> Coverage {
-    let heard = || counted.iter().flat_map(|source| &source.releases);
-    let is_unheard = |release: &ReleaseCoverage| {
-        heard().all(|it| !it.reaches(release) || it.leaves_out(release))
-            && (heard().any(|it| it.class == release.class) || heard().all(|it| it.version < release.version))
-    };
-    let now_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-    let uncounted = |release: &Release| {
-        let release = ReleaseCoverage::new(release);
-        ReleaseCoverage { age_s: now_s.saturating_sub(release.issued_unix_s).try_into().unwrap_or(u32::MAX), ..release }
-    };
-    let releases = file.newest.iter().filter(|it| !it.retires).map(uncounted).filter(is_unheard).collect();
-    Coverage { format: Coverage::FORMAT, fleet: file.trust.fleet().to_string(), counted_s: 0, guests: 0, releases }
-}
-
-fn newest_of<'a>(releases: impl IntoIterator<Item = &'a ReleaseCoverage>) -> BTreeMap<&'a ClassName, Version> {
-    let mut newest = BTreeMap::new();
-    for release in releases {
-        let version = newest.entry(&release.class).or_default();
-        *version = release.version.max(*version);
-    }
-    newest
+/// A source that lists nothing of a retired class may well know of its end, since an earlier program lists no retirement.
+fn has_not_heard(source: &Coverage, release: &ReleaseCoverage) -> bool {
+    let of_class = source.releases.iter().filter(|it| it.class == release.class);
+    of_class.map(|it| it.version).max().map_or(!release.retires, |newest| newest < release.version)
 }

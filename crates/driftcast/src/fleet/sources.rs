@@ -1,11 +1,12 @@
 //! Gets each source's counts, within limits of time and size, and checks their form.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use driftcast_core::node::{Coverage, Point, ReleaseCoverage};
+use driftcast_core::{ClassName, Version};
 use tokio::sync::Semaphore;
 
 use crate::files;
@@ -84,4 +85,14 @@ pub fn parse(bytes: &[u8]) -> Result<Coverage> {
     let is_sound = is_id && coverage.releases.len() <= MAX_RELEASES && coverage.releases.iter().all(is_sound);
     ensure!(is_sound, "its counts are out of order, or more than a device keeps");
     Ok(coverage)
+}
+
+/// The highest version of each class.
+pub fn newest_of<'a>(releases: impl IntoIterator<Item = &'a ReleaseCoverage>) -> BTreeMap<&'a ClassName, Version> {
+    let mut newest = BTreeMap::new();
+    for release in releases {
+        let version = newest.entry(&release.class).or_default();
+        *version = release.version.max(*version);
+    }
+    newest
 }

@@ -5,7 +5,7 @@ use driftcast_core::node::{Counts, StageCounts, StagedCoverage};
 use super::estimate::Estimate;
 use super::forecast::TimeTo99;
 use super::moment::Moment;
-use super::report::{ReleaseReport, Report};
+use super::report::{ReleaseReport, Report, UNRELEASED};
 use crate::words::{date, span};
 
 pub const LEFT_OUT: &str = "A later release was signed without this one's revocation; see `driftcast issuer status`.";
@@ -52,10 +52,11 @@ pub fn time_to_99(estimate: &Estimate) -> String {
 pub fn summary(report: &Report) -> String {
     let is_shown =
         |it: &&ReleaseReport| it.is_newest || report.headline().is_some_and(|first| std::ptr::eq(first, *it));
-    let mut text = String::new();
+    let mut text = String::from_iter(report.unreleased.iter().map(|class| format!("{class} {UNRELEASED}\n")));
     for release in report.releases.iter().filter(is_shown) {
         let (urgent, age) = (if release.is_urgent { ", urgent" } else { "" }, span(release.age_s.into()));
-        text += &format!("{} {}{urgent}, {age} old\n", release.class, release.version);
+        let retired = if release.retires { ", retirement" } else { "" };
+        text += &format!("{} {}{urgent}{retired}, {age} old\n", release.class, release.version);
         text.extend(release.is_left_out.then(|| format!("  {LEFT_OUT}\n")));
         let groups = [("connected: ", &release.guests), ("passers-by:", &release.passers)];
         for (name, estimate) in groups {

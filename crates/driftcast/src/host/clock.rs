@@ -14,12 +14,15 @@ use super::sys;
 const TRUST_CHECK_US: u64 = 1_000_000;
 /// A wall clock that moves this far against the uptime has been stepped.
 const STEP_MS: u64 = 100;
+/// A hardware clock drifts, and may be set at any time. Reading one may take a slow bus.
+const HARDWARE_CHECK_US: u64 = 60_000_000;
 
 /// Reads this machine's clocks for a node.
 #[derive(Default)]
 pub struct Clock {
     wall_trusted: bool,
     next_trust_check: Uptime,
+    next_hardware_check: Uptime,
     /// The wall clock less the uptime. It moves only when the wall clock is stepped.
     offset_ms: i64,
     /// That offset and each hardware clock's lead, when the node started.
@@ -74,8 +77,8 @@ impl Clock {
     pub fn wake(&mut self, node: &mut Node, now: Now) {
         let has_stepped =
             std::mem::replace(&mut self.told_offset_ms, self.offset_ms).abs_diff(self.offset_ms) > STEP_MS;
-        if let Some(lead_ms) = has_stepped.then(nearest_lead_ms).flatten() {
-            node.observe_hardware_lead(now, lead_ms);
+        if has_stepped || now.uptime >= self.next_hardware_check {
+            self.tell_hardware_lead(node, now);
         }
         node.wake(now);
         if has_stepped {
@@ -87,6 +90,12 @@ impl Clock {
                 back_ms <= 0 || gains_ms.min().is_none_or(|gain_ms| gain_ms < back_ms / 2),
             );
         }
+    }
+
+    /// Tells the node how far the hardware clock is ahead, which is what the next boot is measured against.
+    pub(crate) fn tell_hardware_lead(&mut self, node: &mut Node, now: Now) {
+        self.next_hardware_check = now.uptime + HARDWARE_CHECK_US;
+        nearest_lead_ms().inspect(|lead_ms| node.observe_hardware_lead(now, *lead_ms));
     }
 
     /// Uptime includes time spent suspended: a truck that slept for a week has week-old policy.

@@ -3,7 +3,7 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use driftcast_core::Version;
 use driftcast_core::node::Receipts;
 use driftcast_issuer::{Issuer, Record};
@@ -14,52 +14,41 @@ const LIMIT: Duration = Duration::from_secs(30);
 const LOOK_PERIOD: Duration = Duration::from_millis(100);
 const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
 
-/// Fails if this machine's daemon could hear a neighbour, and none shows the release in time. Where no answer is
-/// possible, carrying the release is the operator's next step in any case, and a failure would only stop their script.
-pub(super) fn wait_for_neighbour(issuer: &Issuer, record: &Record) -> Result<()> {
+/// The exit status for [`OnlyHere`]. A script must tell it from a refusal, since its next step is to carry the release.
+pub(super) const ONLY_HERE_STATUS: u8 = 3;
+
+/// A release is signed and saved, and nothing shows that it has left this machine.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(super) struct OnlyHere(String);
+
+/// Succeeds once a neighbour of this machine's daemon shows the release. It does not wait if no answer is possible.
+pub(super) fn wait_for_neighbour(issuer: &Issuer, record: &Record) -> Result<(), OnlyHere> {
     let Record { class, version, .. } = record;
     let (began, dir) = (Instant::now(), issuer.paths().dir.display());
-    let export = format!(
-        "carry it to a gateway with `driftcast issuer export {dir} FILE --without-store` and `driftcast device import`"
-    );
-    let mut answer = ask(issuer);
-    match answer {
-        Ok(Answer::NoDaemon) => {
-            eprintln!(
-                "warning: only this machine has this release, and nothing sends it. Start `driftcast issuer run`, or \
-                 {export}. Once the store is back, `driftcast issuer status` copies it there"
-            );
-            return Ok(());
-        }
-        Ok(Answer::OneWay) => {
-            eprintln!(
-                "warning: `driftcast issuer run` has no two-way link, so nothing can show that this release has left \
-                 this machine. To be sure, {export}"
-            );
-            return Ok(());
-        }
-        _ => {}
-    }
-    loop {
-        let trouble = match answer {
+    let cause = loop {
+        let trouble = match ask(issuer) {
             Ok(Answer::Held(receipts)) if receipts.get(class).is_some_and(|held| stands_for(issuer, record, *held)) => {
                 eprintln!("note: a neighbour has this release. The daemon copies it to the store once that is back");
                 return Ok(());
             }
-            Ok(Answer::NoDaemon) => "`driftcast issuer run` has stopped".into(),
-            Ok(_) => "`driftcast issuer run` goes on sending it".into(),
+            Ok(Answer::NoDaemon) => break "nothing sends it, since `driftcast issuer run` is not running".into(),
+            Ok(Answer::OneWay) => {
+                break "`driftcast issuer run` has no two-way link, so nothing can show that it has left".into();
+            }
+            Ok(Answer::Held(_)) => "`driftcast issuer run` goes on sending it".into(),
             Err(error) => format!("`driftcast issuer run` cannot tell, so restart it ({error:#})"),
         };
         if began.elapsed() >= LIMIT {
-            bail!(
-                "version {version} of {class} is saved on this machine, but no neighbour has shown it in {} s; \
-                 {trouble}. Do not publish it again: {export}",
-                LIMIT.as_secs()
-            );
+            break format!("no neighbour has shown it in {} s; {trouble}", LIMIT.as_secs());
         }
         thread::sleep(LOOK_PERIOD);
-        answer = ask(issuer);
-    }
+    };
+    Err(OnlyHere(format!(
+        "version {version} of {class} is saved on this machine, but {cause}. Do not publish it again: carry it to a \
+         gateway with `driftcast issuer export {dir} FILE --without-store` and `driftcast device import`. Keep this \
+         directory until the store is back, when `driftcast issuer status` copies the release there"
+    )))
 }
 
 enum Answer {

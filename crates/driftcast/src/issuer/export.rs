@@ -1,5 +1,6 @@
 //! `issuer export`.
 
+use std::collections::BTreeSet;
 use std::io::{Write, stdout};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -10,7 +11,7 @@ use clap::Args;
 use driftcast_core::node::Node;
 use driftcast_core::parcel::Parcel;
 use driftcast_core::sha256;
-use driftcast_core::statement::Trust;
+use driftcast_core::statement::{Statement, Trust};
 use driftcast_issuer::{Export, Issuer, IssuerError, Standing, Status, relay_config};
 use driftcast_store::{RealDisk, Store, settle};
 
@@ -43,12 +44,15 @@ impl ExportArgs {
         }
         let (Export { mut parcel, mut lacking }, status) = (issuer.export_with_gaps()?, issuer.status()?);
         add_delegated(issuer, &status, &mut parcel);
-        match (!super::lacks_spare(issuer)).then(|| issuer.heartbeat(now())) {
-            // A delegate has no heartbeat key, and an issuer without its spare can vouch for nothing.
-            None | Some(Err(IssuerError::NoKey { .. } | IssuerError::NothingToConfirm)) => {}
-            Some(heartbeat) => parcel.statements.push(heartbeat?),
+        match (!super::lacks_spare(issuer)).then(|| heartbeats(issuer, &status.trust, &parcel)) {
+            // An issuer without its spare can vouch for nothing.
+            None | Some(Err(IssuerError::NothingToConfirm)) => {}
+            Some(Ok(heartbeats)) => parcel.statements.extend(heartbeats),
+            // Signing one takes a write, and a revocation must get out without that.
+            Some(Err(error)) => eprintln!("warning: the file has no heartbeat, so it confirms no release: {error}"),
         }
         status::warn(issuer)?;
+        warn_of_unheard(issuer, &status);
         let (bytes, path) = (parcel.to_bytes(), self.parcel.display());
         let len = bytes.len();
         files::write_parcel(&self.parcel, bytes)?;
@@ -61,7 +65,41 @@ impl ExportArgs {
             return Ok(());
         }
         ensure!(lacking.is_empty(), "the file lacks {classes}, whose payloads are damaged or lost; publish each again");
+        let lost = status.classes.iter().filter(|report| !status.is_cut_off && status::is_lost(&status, report));
+        let lost = Vec::from_iter(lost.map(|report| report.class.clone()));
+        ensure!(
+            lost.is_empty(),
+            "the file lacks {}, whose newest releases this issuer has lost. It still brings the other classes",
+            list(&lost)
+        );
         Ok(())
+    }
+}
+
+/// The issuer's heartbeat. A delegate signs its own only to show that a schedule's date has come.
+fn heartbeats(issuer: &Issuer, trust: &Trust, parcel: &Parcel) -> Result<Vec<Statement>, IssuerError> {
+    let now = now();
+    let releases = parcel.statements.iter().filter_map(|statement| trust.verify_release(statement).ok());
+    let mut dates = releases.filter_map(|release| release.rollout_terms()?.not_before);
+    match issuer.heartbeat(now) {
+        Err(IssuerError::NoKey { .. }) if dates.any(|date| date <= now) => issuer.delegates_heartbeats(now),
+        Err(IssuerError::NoKey { .. }) => Ok(Vec::new()),
+        own => Ok(vec![own?]),
+    }
+}
+
+/// Names the delegated classes of which the issuer knows no release. Nobody expects those in a delegate's parcel.
+fn warn_of_unheard(issuer: &Issuer, status: &Status) {
+    let (listed, held) = (&status.trust.root().release_keys, super::held_keys(issuer));
+    let delegates = || listed.iter().filter(|listed| listed.is_delegated());
+    if delegates().any(|delegate| held.iter().any(|key| key.public() == delegate.key)) {
+        return;
+    }
+    let delegated = BTreeSet::from_iter(delegates().flat_map(|delegate| &delegate.classes));
+    for class in delegated.into_iter().filter(|class| status.classes.iter().all(|report| report.class != **class)) {
+        eprintln!(
+            "warning: the file lacks {class}, of which this issuer has heard no release. Bring its delegate's parcel too"
+        );
     }
 }
 

@@ -1,6 +1,5 @@
 //! `issuer init`, `join`, `move`, `resume` and `keygen`: the commands that set up a directory or make a key.
 
-use std::io::{Write, stdout};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -11,7 +10,7 @@ use driftcast_core::statement::PublicKey;
 use driftcast_issuer::{Issuer, IssuerError, Joining, Paths, Proposal, Setup, keys, store};
 use driftcast_store::RealDisk;
 
-use super::{CustodyArgs, Place, can_publish, entropy, held_keys, now, public_key, read_keys, roots};
+use super::{CustodyArgs, Place, can_publish, entropy, held_keys, now, print_done, public_key, read_keys, roots};
 use crate::daemon::control;
 use crate::files;
 
@@ -89,7 +88,10 @@ impl InitArgs {
             Err(IssuerError::NoRoot(_)) => {
                 roots::ask_for_signatures(&Proposal::read(&RealDisk, &paths.proposal())?, &paths.proposal())?
             }
-            trust => writeln!(stdout(), "fleet {}: give {} to its devices", trust?.fleet(), paths.trust().display())?,
+            trust => print_done(
+                "the issuer is made",
+                &format!("fleet {}: give {} to its devices", trust?.fleet(), paths.trust().display()),
+            )?,
         }
         if setup.new_root_keys > 0 && *setup.custody.for_root() != setup.custody {
             eprintln!("note: root keys are plain files, since this machine can use every key in its token");
@@ -142,7 +144,10 @@ impl JoinArgs {
         }
         super::note_home(&issuer);
         let (status, given, keys) = (issuer.status()?, keys, held_keys(&issuer));
-        writeln!(stdout(), "joined fleet {} at epoch {}", status.trust.fleet(), status.trust.epoch())?;
+        print_done(
+            "this machine has joined",
+            &format!("joined fleet {} at epoch {}", status.trust.fleet(), status.trust.epoch()),
+        )?;
         let root = status.trust.root();
         let listed = || root.release_keys.iter().map(|it| &it.key).chain(&root.root_keys).chain([&root.heartbeat_key]);
         for (path, key) in self.key.iter().zip(&given).filter(|(_, key)| listed().all(|it| *it != key.public())) {
@@ -193,8 +198,9 @@ impl MoveArgs {
         }
         let issuer = if self.without_store { issuer.without_store() } else { issuer };
         let moved = issuer.move_to(store)?;
-        writeln!(stdout(), "the state is now in {}; add machines with `driftcast issuer join --state`", self.state)?;
-        writeln!(stdout(), "back up this directory again: an earlier backup would need this command once more")?;
+        let print = |line: &str| print_done("the state has moved", line);
+        print(&format!("the state is now in {}; add machines with `driftcast issuer join --state`", self.state))?;
+        print("back up this directory again: an earlier backup would need this command once more")?;
         super::status::warn(&moved)
     }
 }
@@ -228,7 +234,7 @@ impl ResumeArgs {
              Otherwise this issuer lacks a release, so publish each class with --urgent"
         );
         issuer.resume()?;
-        writeln!(stdout(), "resumed; make sure that no other copy of this issuer is ever used")?;
+        print_done("the issuer has resumed", "resumed; make sure that no other copy of this issuer is ever used")?;
         super::status::warn(&issuer)
     }
 }
@@ -249,6 +255,6 @@ impl KeygenArgs {
         let key = made.generate(&self.custody.chosen().unwrap_or_default(), "key", &mut entropy)?;
         keys::write(&RealDisk, &self.key_file, &key)?;
         made.keep();
-        Ok(writeln!(stdout(), "{}", hex::encode(PublicKey::from(&key).0))?)
+        print_done("the key is saved", &hex::encode(PublicKey::from(&key).0))
     }
 }

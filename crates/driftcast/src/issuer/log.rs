@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::io::{BufWriter, Write, stdout};
 use std::path::PathBuf;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use clap::Args;
 use driftcast_issuer::{AuditedLine, Fault, Issuer, Note, OwnLog, Proof, Trail};
 
@@ -51,6 +51,7 @@ impl LogArgs {
         describe_lost_pages(log.lost_pages).inspect(|warning| eprintln!("warning: {warning}"));
         let lines = &log.audit.lines;
         if let Some(path) = &self.export {
+            ensure!(!log.is_unbegun, "this delegate's log has no line yet, so there is nothing to audit");
             files::write_export(path, Trail::MAGIC, |file| file.write_all(log.export().to_text().as_bytes()))?;
             writeln!(stdout(), "wrote {} lines to {}", lines.len(), path.display())?;
         } else if self.json {
@@ -60,7 +61,12 @@ impl LogArgs {
         } else {
             print_table(lines)?;
         }
-        describe_tampering(&log).map_or(Ok(()), |alarm| bail!(alarm))
+        describe_tampering(&log).map_or(Ok(()), |alarm| bail!(alarm))?;
+        ensure!(
+            !log.has_pages_out_of_reach,
+            "the log is not whole, so nothing shows whether lines were removed; read it again once the store is back"
+        );
+        Ok(())
     }
 }
 

@@ -12,14 +12,16 @@ mod roots;
 mod run;
 mod schedule;
 mod status;
+mod troubles;
 
+use std::io::{Write, stdout};
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::{Args, Subcommand};
 use driftcast_core::statement::{PublicKey, RootBody};
 use driftcast_core::{ClassName, Timestamp};
@@ -29,6 +31,8 @@ use driftcast_store::{Disk, RealDisk};
 
 pub use self::approvers::{ApproveArgs, PanelCommand};
 pub use self::audit::AuditArgs;
+
+const LOST_OUTPUT: &str = "the output could not be written";
 
 #[derive(Debug, Subcommand)]
 pub enum Command {
@@ -74,7 +78,7 @@ pub enum Command {
 
 impl Command {
     pub fn run(self, rereader: crate::config::Rereader) -> Result<ExitCode> {
-        match self {
+        let outcome = match self {
             Self::Init(args) => args.run(),
             Self::Publish(args) => args.run(),
             Self::Promote(args) => args.run(),
@@ -94,8 +98,11 @@ impl Command {
             Self::Join(args) => args.run(),
             Self::Move(args) => args.run(),
             Self::Resume(args) => args.run(),
-        }?;
-        Ok(ExitCode::SUCCESS)
+        };
+        outcome.map(|()| ExitCode::SUCCESS).or_else(|error| {
+            eprintln!("error: {}", error.downcast::<departure::OnlyHere>()?);
+            Ok(ExitCode::from(departure::ONLY_HERE_STATUS))
+        })
     }
 }
 
@@ -207,6 +214,11 @@ fn note_home(issuer: &Issuer) {
     if let Err(error) = driftcast_store::Paths::note_home(dir, dir) {
         tracing::warn!("for now, commands may find the floor only if they name {}: {error}", dir.display());
     }
+}
+
+/// Prints the lines that tell of a change. A bare failure would pass for a refusal, so it says what is `done`.
+fn print_done(done: &str, lines: &str) -> Result<()> {
+    writeln!(stdout(), "{lines}").with_context(|| format!("{done}, but {LOST_OUTPUT}"))
 }
 
 fn list(classes: &[ClassName]) -> String {

@@ -10,14 +10,14 @@ use clap::{Arg, Args};
 use driftcast_core::{Bytes, ClassName, MAX_BUNDLE_BYTES, Timestamp, Version, sha256};
 use driftcast_issuer::guard::{self, Allow, Candidate};
 use driftcast_issuer::{
-    AuditedLine, Content, Decision, DecisionName, Follows, Issuer, LineKind, Memory, Proof, Proposal, Publication,
-    Record, Stage, Start, advice,
+    AuditedLine, Consent, Content, Decision, DecisionName, Follows, Issuer, LineKind, Memory, Proof, Proposal,
+    Publication, Record, Stage, Start, advice,
 };
 use driftcast_store::RealDisk;
 
 use super::approvers::ProposalFile;
 use super::rollout::{self, StageArgs, TermsArgs};
-use super::{NoteArgs, Reach, departure, list, now, run, status};
+use super::{NoteArgs, Reach, departure, list, now, print_done, run, status};
 use crate::files;
 use crate::process::BEGAN;
 
@@ -110,11 +110,12 @@ impl DecisionArgs {
             ProposalFile::at(path).create(&proposal)?;
             let (release, file) = (proposal.release(), path.display());
             let (version, threshold) = (release.version, release.panel().threshold);
-            writeln!(stdout(), "proposed {} version {version}\n  sha256  {}", self.class, hex::encode(release.sha256))?;
-            writeln!(
-                stdout(),
+            let proposed =
+                format!("proposed {} version {version}\n  sha256  {}", self.class, hex::encode(release.sha256));
+            let next = format!(
                 "have {threshold} approvers run `driftcast approve {file} --key KEY`, then run `driftcast issuer submit`"
-            )?;
+            );
+            print_done(&format!("the proposal is in {file}"), &format!("{proposed}\n{next}"))?;
             return Ok(None);
         }
         let Some(start) = start else { return Ok(Some(issuer.rehearse(&self.class, &decision, &progress)?)) };
@@ -137,13 +138,18 @@ impl DecisionArgs {
     }
 
     fn run(&self, content: Content) -> Result<()> {
-        let kind = content.kind();
-        self.with_issuer(|issuer| self.report(issuer, self.decide(issuer, || Ok(content))?, kind))
+        self.run_with(Consent::default(), content)
     }
 
-    fn with_issuer(&self, command: impl FnOnce(&Issuer) -> Result<()>) -> Result<()> {
-        self.reach
-            .with_issuer(|issuer| command(&if self.dry_run { issuer.only_looking() } else { self.note.on(issuer) }))
+    fn run_with(&self, consent: Consent, content: Content) -> Result<()> {
+        let kind = content.kind();
+        self.with_issuer(consent, |issuer| self.report(issuer, self.decide(issuer, || Ok(content))?, kind))
+    }
+
+    fn with_issuer(&self, consent: Consent, command: impl FnOnce(&Issuer) -> Result<()>) -> Result<()> {
+        self.reach.with_issuer(|issuer| {
+            command(&if self.dry_run { issuer.only_looking() } else { self.note.on(issuer) }.with_consent(consent))
+        })
     }
 }
 
@@ -178,11 +184,16 @@ pub struct RollbackArgs {
     /// the staged or scheduled release is halted, and all devices run what those outside it do
     #[arg(value_name = "VERSION[:SHA256]")]
     version: Option<DecisionName>,
+
+    /// The urgent versions to give up, as the refusal names them. Only the release straight after VERSION needs no naming
+    #[arg(long, value_name = "VERSION,...", value_delimiter = ',', requires_all = ["urgent", "version"])]
+    undo: Vec<u64>,
 }
 
 impl RollbackArgs {
     pub fn run(self) -> Result<()> {
-        self.decision.run(self.version.map_or(Content::General, Content::Named))
+        let consent = Consent { undo: self.undo.into_iter().map(Version).collect(), ..Consent::default() };
+        self.decision.run_with(consent, self.version.map_or(Content::General, Content::Named))
     }
 }
 
@@ -259,8 +270,9 @@ impl SettleArgs {
         self.reach.with_issuer(|issuer| {
             let over: Vec<_> = self.over.iter().copied().map(Version).collect();
             let losers = issuer.settle_over(&self.class, Version(self.version), &over)?;
-            writeln!(stdout(), "{} keeps the decision of version {}", self.class, self.version)?;
-            Ok(losers.iter().try_for_each(|loser| writeln!(stdout(), "  over {}", status::describe_decision(loser)))?)
+            let mut lines = vec![format!("{} keeps the decision of version {}", self.class, self.version)];
+            lines.extend(losers.iter().map(|loser| format!("  over {}", status::describe_decision(loser))));
+            print_done("the conflict is settled", &lines.join("\n"))
         })
     }
 }
@@ -275,6 +287,10 @@ pub struct PublishArgs {
 
     #[command(flatten)]
     terms: TermsArgs,
+
+    /// Stage or schedule it although the log shows a machine with an earlier Driftcast, since that is upgraded or gone
+    #[arg(long)]
+    all_upgraded: bool,
 
     /// Sign the content of a gzip file, and not the file itself
     #[arg(long)]
@@ -295,7 +311,8 @@ pub struct PublishArgs {
 
 impl PublishArgs {
     pub fn run(self) -> Result<()> {
-        self.decision.with_issuer(|issuer| self.publish(issuer))
+        let consent = Consent { all_upgraded: self.all_upgraded, ..Consent::default() };
+        self.decision.with_issuer(consent, |issuer| self.publish(issuer))
     }
 
     fn publish(&self, issuer: &Issuer) -> Result<()> {
@@ -312,13 +329,14 @@ impl PublishArgs {
             bundle = self.read().with_context(named)?.into();
             let known = issuer.classes()?;
             let newest = known.iter().find(|known| known.class == *class);
-            let previous_len = newest.and_then(|newest| newest.bundle_bytes);
             previous = newest.map(|newest| newest.version);
+            let staged = newest.and_then(|newest| newest.rollout.clone()).filter(|it| it.sha256 == sha256(&bundle));
             self.terms.refuse_past(|date| {
-                let staged = newest.and_then(|newest| newest.rollout.as_ref());
-                staged.is_some_and(|it| (it.not_before_unix_ms, it.sha256) == (Some(date.unix_ms()), sha256(&bundle)))
+                staged.as_ref().is_some_and(|it| it.not_before_unix_ms == Some(date.unix_ms()))
                     || issuer.bundle(class, None).is_ok_and(|general| general == bundle)
             })?;
+            let terms = self.terms.terms(staged.as_ref());
+            let previous_len = newest.and_then(|newest| newest.replaced_bytes(terms.is_some()));
             classes = known.into_iter().map(|known| known.class).collect();
             let allow = Allow {
                 private_key: self.allow_private_key,
@@ -327,7 +345,7 @@ impl PublishArgs {
             };
             let candidate = Candidate { class, bundle: &bundle, previous_len, classes: &classes };
             guard::check(&candidate, allow).with_context(named)?;
-            Ok(match self.terms.terms() {
+            Ok(match terms {
                 Some(terms) => Content::Staged(bundle.clone(), terms),
                 None => Content::Bundle(bundle.clone()),
             })
@@ -396,11 +414,14 @@ fn report(
         (false, _) => summary(record, is_dry_run),
     };
     record.memory.and_then(memory_warning).inspect(|warning| eprintln!("warning: {warning}"));
-    writeln!(stdout(), "{text}")?;
-    if issuer.is_without_store() && !is_dry_run {
+    if is_dry_run {
+        return Ok(writeln!(stdout(), "{text}")?);
+    }
+    let printed = print_done(&format!("version {} of {} is signed and saved", record.version, record.class), &text);
+    if issuer.is_without_store() {
         departure::wait_for_neighbour(issuer, record)?;
     }
-    Ok(())
+    printed
 }
 
 /// JSON has the record of the release that stands, so that a program which runs a command again gets the same versions.

@@ -31,7 +31,8 @@ pub(super) struct TermsArgs {
     #[command(flatten)]
     stage: StageArgs,
 
-    /// Send it now, and let no device activate it before this time, such as 2027-03-01T06:00:00+01:00
+    /// Send it now, and let no device activate it before this time, such as 2027-03-01T06:00:00+01:00. A bundle that is
+    /// staged already keeps its stage
     #[arg(long, value_name = "TIME", value_parser = time)]
     not_before: Option<Timestamp>,
 }
@@ -49,10 +50,14 @@ impl TermsArgs {
         Ok(())
     }
 
-    pub fn terms(&self) -> Option<RolloutTerms> {
+    /// A new date alone keeps the audience for which the bundle is `staged` already, unless it was only sent ahead: for
+    /// nobody, and with no date.
+    pub fn terms(&self, staged: Option<&RolloutReport>) -> Option<RolloutTerms> {
         let Self { stage, not_before } = self;
+        let staged = staged.filter(|it| it.stage != Audience::default() || it.not_before_unix_ms.is_some());
+        let kept = staged.filter(|_| stage.stage.is_empty()).map(|staged| staged.stage.clone());
         let is_given = !stage.stage.is_empty() || not_before.is_some();
-        is_given.then(|| RolloutTerms { audience: stage.audience(), not_before: *not_before })
+        is_given.then(|| RolloutTerms { audience: kept.unwrap_or_else(|| stage.audience()), not_before: *not_before })
     }
 }
 

@@ -7,6 +7,7 @@ use anyhow::{Result, bail, ensure};
 use clap::Args;
 use driftcast_core::ClassName;
 use driftcast_core::statement::{PublicKey, ReleaseKey, RootBody};
+use driftcast_issuer::approval::lock_file;
 use driftcast_issuer::{
     Candidate, Change, DecisionName, EpochNote, Fate, Issuer, IssuerError, Proposal, Revocation, Rotation, keys,
 };
@@ -14,7 +15,9 @@ use driftcast_store::RealDisk;
 
 use super::approvers::panel_key;
 use super::status::{describe_decision, describe_root, describe_stranded};
-use super::{CustodyArgs, NoteArgs, Place, Reach, class_list, entropy, list, now, public_key, read_keys, run};
+use super::{
+    CustodyArgs, LOST_OUTPUT, NoteArgs, Place, Reach, class_list, entropy, list, now, public_key, read_keys, run,
+};
 
 #[derive(Debug, Args)]
 pub struct RotateArgs {
@@ -174,13 +177,20 @@ impl RevokeArgs {
             eprintln!("warning: --trust {name} is not the last decision of any class, so it trusts nothing");
         }
         if self.dry_run {
-            return show(&issuer.candidates(&revocation)?);
+            return Self::rehearse(&issuer, &revocation, &self.rotation.remove);
         }
         let proposal = despite_refusal(&mut issuer, |issuer| self.propose(issuer, &revocation))?;
         if !proposal.is_sealed() {
-            show(&issuer.candidates(&revocation)?)?;
+            let (trust, mut remove) = (issuer.trust()?, self.rotation.remove.clone());
+            remove.retain(|key| lists(trust.root(), key));
+            Self::rehearse(&issuer, &revocation, &remove)?;
         }
         self.rotation.conclude(&issuer, &proposal, "nothing is revoked, and the stolen key still works")
+    }
+
+    fn rehearse(issuer: &Issuer, revocation: &Revocation, remove: &[PublicKey]) -> Result<()> {
+        show(&mut stdout(), &issuer.candidates_without(revocation, remove)?)?;
+        Ok(remove.iter().try_for_each(|key| writeln!(stdout(), "the revocation removes key {}", hex::encode(key.0)))?)
     }
 
     /// A restored issuer cannot know that a root which it has signed never went out, so it builds on that root.
@@ -238,7 +248,7 @@ fn despite_store(issuer: &Issuer) -> Issuer {
     issuer
 }
 
-fn show(candidates: &[Candidate]) -> Result<()> {
+fn show(out: &mut impl Write, candidates: &[Candidate]) -> Result<()> {
     for candidate in candidates {
         let remedy = || format!("If it is yours, pass --trust {}", candidate.name());
         let verdict = match candidate.fate {
@@ -246,6 +256,7 @@ fn show(candidates: &[Candidate]) -> Result<()> {
             Fate::Named => "trusted, as you said".into(),
             Fate::Delegated => "a delegate's, which stands as long as its key does".into(),
             Fate::Approved => "a panel's, which stands as long as its key does".into(),
+            Fate::Removed => "not kept, since its key is removed. The class must be published again".into(),
             Fate::NeedsApproval => "left disputed, since only approvers may sign it again".into(),
             Fate::Untrusted => format!("not trusted, since a thief could have put it in the log. {}", remedy()),
             Fate::Ambiguous => format!("not trusted, since your --trust fits another decision too. {}", remedy()),
@@ -253,9 +264,9 @@ fn show(candidates: &[Candidate]) -> Result<()> {
             Fate::MayBeSuperseded => "left disputed, since a later release of yours or a delegate's may exist".into(),
             Fate::Unsendable => "left disputed, since its files are lost or damaged".into(),
         };
-        writeln!(stdout(), "{} {}: {verdict}", candidate.class, describe_decision(&candidate.decision))?;
+        writeln!(out, "{} {}: {verdict}", candidate.class, describe_decision(&candidate.decision))?;
         if let Some(staged) = &candidate.ended_rollout {
-            writeln!(stdout(), "  the revocation cancels {}", super::rollout::describe(staged))?;
+            writeln!(out, "  the revocation cancels {}", super::rollout::describe(staged))?;
         }
     }
     Ok(())
@@ -293,13 +304,28 @@ impl SignArgs {
             ensure!(proposal.wants(key)?, "{} is not one of the old or new root keys", keys::shown(path));
         }
         if !keys.is_empty() {
-            let mut notes = read_notes(&self.key, None)?;
-            notes.iter().try_for_each(|note| note.check(&proposal))?;
-            proposal.sign(&keys)?;
-            write_notes(&mut notes, &proposal);
-            proposal.write(&RealDisk, &self.proposal)?;
+            proposal = self.add_signatures(proposal, &keys)?;
         }
         ask_for_signatures(&proposal, &self.proposal)
+    }
+
+    /// The file's folder may be the issuer's, so it is not locked while a token signs or a stamp is sought. If another
+    /// holder has signed by then, this starts again from their copy.
+    fn add_signatures(&self, mut proposal: Proposal, keys: &[keys::Key]) -> Result<Proposal> {
+        loop {
+            let (mut notes, mut signed) = (read_notes(&self.key, None)?, proposal.clone());
+            notes.iter().try_for_each(|note| note.check(&signed))?;
+            signed.sign(keys)?;
+            let _lock = lock_file(&self.proposal)?;
+            let found = Proposal::read(&RealDisk, &self.proposal)?;
+            if found == proposal {
+                write_notes(&mut notes, &signed);
+                signed.write(&RealDisk, &self.proposal)?;
+                return Ok(signed);
+            }
+            ensure!(found.is_like(&proposal), "{} is now another proposal", self.proposal.display());
+            proposal = found;
+        }
     }
 }
 
@@ -338,14 +364,21 @@ fn accept(issuer: &Issuer, proposal: &Proposal, unheard: bool) -> Result<()> {
     let (mut issuer, step) = (issuer.clone(), |issuer: &Issuer| put_in_force(issuer, proposal, unheard));
     let rotation = if proposal.revokes() { despite_refusal(&mut issuer, step) } else { step(&issuer) }?;
     run::warn_if_outdated(&issuer);
-    show(&rotation.candidates)?;
     for branch in issuer.stranded().unwrap_or_default() {
         eprintln!("warning: {}", describe_stranded(branch.epoch()));
     }
-    let mut out = stdout().lock();
+    let mut out = Vec::new();
+    show(&mut out, &rotation.candidates)?;
     writeln!(out, "fleet {}\n{}", rotation.trust.fleet(), describe_root(rotation.trust.root()))?;
     for record in &rotation.resigned {
         writeln!(out, "signed {} again, as version {}", record.class, record.version)?;
+    }
+    for (class, staged) in &rotation.ended_rollouts {
+        eprintln!(
+            "warning: a panel's class cannot have a rollout, so this ends that of {class}: {}. Devices that run the \
+             staged bundle keep it until the panel's first release",
+            super::rollout::describe(staged)
+        );
     }
     let has_panel = |class: &ClassName| rotation.trust.root().panel_of(class).is_some();
     let (unapproved, left_behind): (Vec<_>, Vec<_>) = rotation.left_behind.iter().cloned().partition(has_panel);
@@ -368,6 +401,8 @@ fn accept(issuer: &Issuer, proposal: &Proposal, unheard: bool) -> Result<()> {
             issuer.paths().keys().display()
         )?;
     }
+    let unprinted = stdout().write_all(&out).err().map(|cause| format!("{LOST_OUTPUT}: {cause}"));
+    let has_failed = unprinted.is_some() || rotation.unrecorded.is_some();
     let disputed = (!rotation.disputed.is_empty()).then(|| {
         format!(
             "these classes are disputed: {}. Devices may hold releases of them that were not made on this machine, and \
@@ -412,9 +447,10 @@ fn accept(issuer: &Issuer, proposal: &Proposal, unheard: bool) -> Result<()> {
          --without-store waits until a neighbour has it"
             .to_owned()
     });
-    let left: Vec<_> = [disputed, ended, delegated, repeated, unrecorded, unshared].into_iter().flatten().collect();
+    let left: Vec<_> =
+        [disputed, ended, delegated, repeated, unrecorded, unshared, unprinted].into_iter().flatten().collect();
     // A plain rotation has done all that it was asked to, and `issuer status` goes on failing for these classes.
-    let is_done = left.is_empty() || (!proposal.revokes() && rotation.unrecorded.is_none());
+    let is_done = left.is_empty() || (!proposal.revokes() && !has_failed);
     ensure!(is_done, "the keys have changed, but {}", left.join(".\nAlso, "));
     left.iter().for_each(|left| eprintln!("warning: {left}"));
     Ok(())

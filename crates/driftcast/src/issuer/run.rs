@@ -78,12 +78,27 @@ impl RunArgs {
             control::keep_receipts(&daemon.handle());
         }
         let period = if is_shared { SHARED_NEWS_PERIOD } else { NEWS_PERIOD };
-        supply("news", period, &feed, daemon.handle(), Feed::news_at_hand)?;
+        let relay = daemon.handle();
+        supply("news", period, &feed, daemon.handle(), move |feed| {
+            let news = feed.news_at_hand();
+            tell_of_failure(&relay, "release", news.as_ref().err());
+            news
+        })?;
         if is_shared {
             supply("cached news", NEWS_PERIOD, &feed, daemon.handle(), |feed| Ok(feed.cached_news()))?;
         }
         mend(feed.clone())?;
-        supply("heartbeat", HEARTBEAT_CHECK_PERIOD, &feed, daemon.handle(), move |feed| feed.heartbeat(clock.now()))?;
+        let relay = daemon.handle();
+        supply("heartbeat", HEARTBEAT_CHECK_PERIOD, &feed, daemon.handle(), move |feed| {
+            let heartbeat = feed.heartbeat(clock.now());
+            // Between two tries nothing fails, and the trouble stands.
+            match (feed.is_heartbeat_refused() || feed.is_key_unusable(), &heartbeat) {
+                (true, Ok(_)) => {}
+                (true, Err(error)) => tell_of_failure(&relay, "heartbeat", Some(error)),
+                (false, _) => tell_of_failure(&relay, "heartbeat", None),
+            }
+            heartbeat
+        })?;
         super::schedule::keep(feed.issuer().clone(), daemon.handle())?;
         listen(feed, daemon.handle())?;
         mirrors.start(&daemon.handle())?;
@@ -120,10 +135,13 @@ pub(super) fn require_rollouts(issuer: &Issuer) -> Result<()> {
 }
 
 /// `None` if no daemon answers within `patience`.
-pub(super) fn ask_daemon(issuer: &Issuer, patience: Duration) -> Option<IssuerReport> {
-    let answer = control::call(&issuer.paths().relay().data, Request::Status, patience).ok()??;
+fn ask_daemon(issuer: &Issuer, patience: Duration) -> Option<IssuerReport> {
+    issuer_report(&control::call(&issuer.paths().relay().data, Request::Status, patience).ok()??)
+}
+
+pub(super) fn issuer_report(answer: &[u8]) -> Option<IssuerReport> {
     // The rest of an earlier program's report may have another form.
-    let report = serde_json::from_slice::<serde_json::Value>(&answer).ok()?;
+    let report = serde_json::from_slice::<serde_json::Value>(answer).ok()?;
     IssuerReport::deserialize(&report["issuer"]).ok()
 }
 
@@ -132,6 +150,16 @@ pub(super) fn outdated(daemon: IssuerReport) -> Option<String> {
     let text =
         "`driftcast issuer run` is still an earlier program, which cannot send what this one publishes. Restart it";
     (daemon.state_format < STATE_FORMAT).then(|| text.into())
+}
+
+/// A full disk is left to `issuer status`, which finds that for itself, and knows whether a release is waiting.
+fn tell_of_failure(relay: &Handle, what: &str, error: Option<&IssuerError>) {
+    let trouble = error.filter(|error| !error.is_full_disk()).map(|error| {
+        format!(
+            "the daemon can send no new {what}: {error}. If its credentials or permissions have changed, restart it"
+        )
+    });
+    relay.tell_of_trouble(what, trouble.as_deref().map(crate::cli::without_secrets));
 }
 
 /// Hands the relay whatever `next` yields, and logs each spell of trouble once.
@@ -217,7 +245,7 @@ fn listen(feed: Arc<Feed>, relay: Handle) -> Result<()> {
         note_lost(&mut status, &feed.withheld());
         let classes = status.classes.iter();
         report = IssuerReport {
-            store_ok: report.store_ok && !classes.clone().any(is_lost),
+            store_ok: report.store_ok && !classes.clone().any(|class| is_lost(&status, class)),
             suspected_theft: classes.clone().any(is_suspect),
             conflicts: classes.clone().filter(|report| report.conflict.is_some()).count()
                 + usize::from(status.has_twin_roots),

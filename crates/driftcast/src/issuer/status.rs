@@ -1,21 +1,19 @@
 //! `issuer status`, and the warnings that other commands share with it.
 
-use std::io::{ErrorKind, Write, stdout};
-use std::time::Duration;
+use std::io::{Write, stdout};
 
 use anyhow::{Result, ensure};
 use clap::Args;
 use driftcast_core::ClassName;
 use driftcast_core::statement::RootBody;
-use driftcast_issuer::{ClassReport, Conflict, Contender, Issuer, IssuerError, Losses, Proposal, Standing, Status};
+use driftcast_issuer::{
+    ClassReport, Conflict, Contender, Issuer, IssuerError, Losses, Proposal, Standing, Status, UnmetRevocation,
+};
 use driftcast_store::RealDisk;
 
 use super::approvers::describe_panel;
-use super::{Reach, can_publish, date, held_keys, list, log, rollout, run};
-use crate::daemon::control::{self, Request};
-use crate::daemon::{IssuerReport, Report};
-
-const RELAY_PATIENCE: Duration = Duration::from_secs(2);
+use super::troubles::Troubles;
+use super::{Reach, can_publish, date, held_keys, list, log, rollout};
 
 #[derive(Debug, Args)]
 pub struct StatusArgs {
@@ -35,8 +33,8 @@ impl StatusArgs {
     fn print(&self, issuer: &Issuer) -> Result<()> {
         let may_write = !super::lacks_spare(issuer);
         // It is asked first, so that whatever it records meanwhile shows in one or the other.
-        let daemon = run::ask_daemon(issuer, RELAY_PATIENCE);
-        let unrecorded = daemon.filter(|daemon| daemon.unrecorded_alarm);
+        let daemon = Troubles::ask(issuer);
+        let unrecorded = daemon.issuer.filter(|daemon| daemon.unrecorded_alarm);
         let (status, outage) = match examine(issuer, may_write) {
             // The store's trouble is reported below, as a failure.
             Err(error @ (IssuerError::Unavailable { .. } | IssuerError::NoState(_))) => {
@@ -46,16 +44,18 @@ impl StatusArgs {
         };
         // A store that fails is reported below.
         let own_log = outage.is_none().then(|| issuer.log().ok()).flatten();
-        let tampering = log::describe_tampering(&own_log.map_or_else(|| issuer.without_store().log(), Ok)?);
-        let relay = relay_report(issuer);
-        let down_mirrors: Vec<_> = relay.iter().flat_map(describe_down_mirrors).collect();
-        if let Some(trouble) = relay.and_then(|report| report.status.storage_trouble) {
-            eprintln!("warning: the daemon cannot keep its copy of a release, so devices may be waiting: {trouble}");
-        }
+        let own_log = own_log.map_or_else(|| issuer.without_store().log(), Ok)?;
+        let tampering = log::describe_tampering(&own_log);
+        let unread = own_log
+            .failure
+            .map(|error| format!("a page of the log cannot be read, so the log is not checked: {error}"));
+        daemon.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
         let failure = outage.or_else(|| if may_write { store_failure(issuer) } else { issuer.check_store().err() });
+        let is_out = failure.is_some() || issuer.is_without_store();
+        let daemon = daemon.confirmed(issuer, is_out);
+        let (down_mirrors, troubles) = (daemon.mirrors.clone(), daemon.all());
         let (Status { trust, classes, .. }, mut out) = (&status, stdout().lock());
-        for warning in
-            key_warnings(issuer, trust.root()).chain(describe_restore(&status)).chain(describe_leftovers(&status))
+        for warning in key_warnings(issuer, &status).chain(describe_restore(&status)).chain(describe_leftovers(&status))
         {
             eprintln!("warning: {warning}");
         }
@@ -73,6 +73,7 @@ impl StatusArgs {
                 "classes": classes,
                 "leftover_classes": status.leftovers,
                 "mirror_failures": down_mirrors,
+                "daemon_troubles": troubles,
             });
             writeln!(out, "{json}")?;
         } else {
@@ -81,8 +82,7 @@ impl StatusArgs {
             classes.iter().try_for_each(|class| writeln!(out, "{}", describe_class(class)))?;
         }
         let mut alarms = alarms(&status);
-        alarms.extend(unrecorded.map(describe_unrecorded).into_iter().chain(daemon.and_then(run::outdated)));
-        alarms.extend(down_mirrors.into_iter().chain(tampering));
+        alarms.extend(troubles.into_iter().chain(tampering).chain(unread));
         if let Some(failure) = failure {
             alarms.iter().for_each(|alarm| eprintln!("warning: {alarm}"));
             return Err(failure.into());
@@ -96,7 +96,7 @@ impl StatusArgs {
 fn examine(issuer: &Issuer, may_write: bool) -> Result<Status, IssuerError> {
     // It may sign a winner again, so it comes first.
     match if may_write { issuer.finish() } else { Ok(()) } {
-        Err(error @ (IssuerError::Unavailable { .. } | IssuerError::NoState(_) | IssuerError::Locked(_))) => {
+        Err(error @ (IssuerError::Unavailable { .. } | IssuerError::NoState(_) | IssuerError::Locked(..))) => {
             return Err(error);
         }
         Err(error) => {
@@ -106,16 +106,14 @@ fn examine(issuer: &Issuer, may_write: bool) -> Result<Status, IssuerError> {
     }
     let (losses, mut status) = (issuer.examine()?, issuer.status()?);
     describe_losses(issuer, &losses).for_each(|warning| eprintln!("warning: {warning}"));
-    note_lost(&mut status, &losses.classes);
+    note_lost(&mut status, &[losses.classes, losses.staged].concat());
     Ok(status)
 }
 
 /// Why nothing can be published. A disk that is only full gets a warning, since the issuer goes on working in part.
 fn store_failure(issuer: &Issuer) -> Option<IssuerError> {
     match issuer.check_store().and_then(|()| issuer.check_disk()) {
-        Err(IssuerError::Io { path, cause })
-            if matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) =>
-        {
+        Err(ref error @ IssuerError::Io { ref path, .. }) if error.is_full_disk() => {
             eprintln!("warning: {} has no room, so publications may be refused", path.display());
             None
         }
@@ -128,13 +126,14 @@ pub(super) fn note_lost(status: &mut Status, classes: &[ClassName]) {
     lost.filter(|report| report.standing != Standing::Unsent).for_each(|report| report.standing = Standing::Behind);
 }
 
-/// Whether the issuer cannot send the release that it last published of the class.
-pub(super) fn is_lost(report: &ClassReport) -> bool {
-    report.standing == Standing::Behind && report.own_version == Some(report.version)
+/// Whether the issuer cannot send the release that it last published of the class, or the bundle which that stages. A
+/// machine that is cut off cannot tell whether the shared store has a release which its own copy lacks.
+pub(super) fn is_lost(status: &Status, report: &ClassReport) -> bool {
+    report.standing == Standing::Behind && (!status.is_cut_off || report.own_version == Some(report.version))
 }
 
-fn key_warnings(issuer: &Issuer, root: &RootBody) -> impl Iterator<Item = String> {
-    let (dir, proposal) = (issuer.paths().keys(), issuer.paths().proposal());
+fn key_warnings(issuer: &Issuer, status: &Status) -> impl Iterator<Item = String> {
+    let (root, dir, proposal) = (status.trust.root(), issuer.paths().keys(), issuer.paths().proposal());
     let keyless = (!can_publish(root, &held_keys(issuer))).then(|| {
         format!(
             "{} has no release key of epoch {}, so nothing can be published; restore it, or run `driftcast issuer rotate`. \
@@ -147,18 +146,9 @@ fn key_warnings(issuer: &Issuer, root: &RootBody) -> impl Iterator<Item = String
     let waiting = is_waiting.then(|| {
         format!("a rotation is unfinished: {} waits for `driftcast issuer sign` and `accept`", proposal.display())
     });
-    keyless.into_iter().chain(waiting)
-}
-
-/// `None` also if no daemon answers.
-fn relay_report(issuer: &Issuer) -> Option<Report> {
-    let answer = control::call(&issuer.paths().relay().data, Request::Status, RELAY_PATIENCE).ok()??;
-    serde_json::from_slice(&answer).ok()
-}
-
-fn describe_down_mirrors(report: &Report) -> impl Iterator<Item = String> {
-    let down = report.transports.iter().filter(|it| !it.up && it.name.starts_with(crate::mirror::NAME_START));
-    down.filter_map(|it| Some(format!("the {} is not up to date: {}", it.name, it.problem.as_ref()?)))
+    let unrevoked = (status.unmet_revocation == Some(UnmetRevocation::Waiting))
+        .then(|| "a revocation of keys is proposed, and the old keys work until its machine has accepted it".into());
+    keyless.into_iter().chain(waiting).chain(unrevoked)
 }
 
 /// A sentence for each reason why devices may not have what this issuer takes them to have.
@@ -185,7 +175,7 @@ pub(super) fn alarms(status: &Status) -> Vec<String> {
         (class, None) if report.lapsed => {
             Some(format!("new devices cannot get {class}, since its keys were replaced. {} it again", remedy(report).0))
         }
-        (class, None) => is_lost(report).then(|| {
+        (class, None) => is_lost(status, report).then(|| {
             let urgent = if report.urgent { "urgent " } else { "" };
             format!("the {urgent}release of {class} is lost, and may not have been sent. {} it again", remedy(report).0)
         }),
@@ -193,29 +183,24 @@ pub(super) fn alarms(status: &Status) -> Vec<String> {
     let stranded = status.stranded_epochs.iter().map(|epoch| describe_stranded(*epoch));
     let apart = status.is_apart.then(|| IssuerError::Apart.to_string());
     let unguarded = status.trust.has_lost_panels().then(|| {
-        "an earlier program made the last root, so one key can sign the classes that need approvers. Run `driftcast \
-         issuer rotate` with this one"
+        "an earlier program made the last root, so one key can sign the classes that need approvers, for devices \
+         that are not upgraded. Run `driftcast issuer rotate` with this one"
+            .to_owned()
+    });
+    let passed = (status.unmet_revocation == Some(UnmetRevocation::Passed)).then(|| {
+        "another root took the place of a revocation of keys that was waiting for signatures, so a thief's key or release \
+         may stand. Check `driftcast issuer log`, and run `driftcast issuer revoke` again"
             .to_owned()
     });
     apart
         .into_iter()
+        .chain(passed)
         .chain(unguarded)
         .chain(twins)
         .chain(stranded)
         .chain(classes)
         .chain(describe_theft(status))
         .collect()
-}
-
-fn describe_unrecorded(daemon: IssuerReport) -> String {
-    let what = match daemon {
-        IssuerReport { suspected_theft: true, .. } => "a suspected theft",
-        IssuerReport { conflicts: 1.., .. } => "a conflict",
-        _ => "trouble in the fleet",
-    };
-    format!(
-        "the daemon has heard of {what}, and cannot record it. Make room on the disk, and run this again for the details"
-    )
 }
 
 pub(super) fn describe_stranded(epoch: u32) -> String {

@@ -17,6 +17,8 @@ const ANSWER_WITHIN_US: u64 = 2_000_000;
 /// A modem that is behind is asked again within these limits.
 const FIRST_RECHECK_US: u64 = 10_000;
 const LAST_RECHECK_US: u64 = 2_000_000;
+/// It is still given a frame this often, since on some lines another station can answer in its place.
+const LONGEST_HOLD_US: u64 = 30_000_000;
 /// With KISS's usual settings, about how long a modem listens to a clear channel, and then sends a preamble.
 const CHANNEL_ACCESS_US: u64 = 500_000;
 const KEY_UP_US: u64 = 300_000;
@@ -45,6 +47,12 @@ pub struct Backlog {
     ask_at: Option<Uptime>,
     /// Set while the modem is behind, and nothing more is written.
     recheck_us: Option<u64>,
+    /// When a frame may pass even so.
+    held_until: Uptime,
+    /// The last answer, and whether answers have grown during the hold. The modem then keeps what passes, so only urgent
+    /// frames do.
+    queued_bytes: u64,
+    is_blocked: bool,
     unanswered: u32,
     has_answered: bool,
     /// The frames since the last query to a modem that does not answer.
@@ -68,6 +76,9 @@ impl Backlog {
             query_gap_frames: FIRST_QUERY_GAP_FRAMES,
             ask_at: first_rate_bps.map(|_| now),
             recheck_us: None,
+            held_until: now,
+            queued_bytes: 0,
+            is_blocked: false,
             unanswered: 0,
             has_answered: false,
             unasked_frames: 0,
@@ -88,7 +99,16 @@ impl Backlog {
         let burst_us = BURST_US.max(self.airtime_us(BURST_FRAMES * self.longest_bytes));
         let must_pause = self.burst_from.is_some_and(|from| self.ends_at.since(from) > burst_us);
         let at = if must_pause { self.ends_at + CHANNEL_ACCESS_US } else { self.starts_at };
-        (self.recheck_us.is_none() && !is_awaited).then_some(at)
+        if self.recheck_us.is_some() {
+            self.urgent_at().filter(|_| !self.is_blocked)
+        } else {
+            (!is_awaited).then_some(at)
+        }
+    }
+
+    /// When a modem that is behind is given an urgent frame.
+    pub fn urgent_at(&self) -> Option<Uptime> {
+        self.recheck_us.and(Some(self.held_until))
     }
 
     pub fn ask_at(&self) -> Option<Uptime> {
@@ -101,6 +121,10 @@ impl Backlog {
             if self.unasked_frames >= MAX_QUERY_GAP_FRAMES {
                 self.ask_at = Some(now);
             }
+            return;
+        }
+        if self.recheck_us.is_some() {
+            self.held_until = now + LONGEST_HOLD_US;
             return;
         }
         self.last_bytes = bytes as u64;
@@ -135,13 +159,18 @@ impl Backlog {
         true
     }
 
-    /// Takes the modem's count of the bytes that it has yet to start sending.
+    /// Takes the modem's count of the bytes that it has yet to start sending, if a query awaits it.
     pub fn take_answer(&mut self, now: Uptime, queued_bytes: u64) {
+        if self.unanswered == 0 {
+            return;
+        }
         (self.has_answered, self.unanswered, self.ask_at) = (true, 0, None);
         let frames = f64::from(std::mem::take(&mut self.streamed_frames));
         let expected_bytes = if self.is_streaming { self.last_bytes } else { 0 };
         let excess_bytes = queued_bytes.saturating_sub(expected_bytes);
         let was_held = self.recheck_us.is_some();
+        let has_grown = queued_bytes > std::mem::replace(&mut self.queued_bytes, queued_bytes);
+        self.is_blocked = was_held && (self.is_blocked || has_grown);
         if frames > 0.0 {
             self.correct_rate(frames, queued_bytes, excess_bytes);
         }
@@ -151,6 +180,7 @@ impl Backlog {
             let recheck_us = self.recheck_us.filter(|_| !self.is_streaming).map_or(soon_us, |last_us| 2 * last_us);
             let recheck_us = recheck_us.clamp(FIRST_RECHECK_US, LAST_RECHECK_US);
             (self.recheck_us, self.ask_at) = (Some(recheck_us), Some(now + recheck_us));
+            self.held_until = if was_held { self.held_until } else { now + LONGEST_HOLD_US };
         } else if was_held || excess_bytes > 0 || (queued_bytes == 0 && frames > 0.0) {
             // Whatever is on the air is taken to be half sent.
             let ahead_bytes = if queued_bytes == 0 { 0 } else { excess_bytes + self.longest_bytes / 2 };
@@ -239,6 +269,22 @@ mod tests {
     }
 
     #[test]
+    fn false_answers_are_ignored_unless_asked_for_and_then_only_slow_the_link() {
+        for (first_rate_bps, expected) in [(None, 600), (Some(1_200), 19)] {
+            let (mut backlog, mut frames) = (Backlog::new(Uptime(0), first_rate_bps, 9_600, true), 0);
+            for now in (0..600).map(|second| Uptime(second * 1_000_000)) {
+                backlog.take_query(now);
+                backlog.take_answer(now, 99_999);
+                if backlog.ready_at().is_some_and(|at| at <= now) {
+                    backlog.count_frame(now, FRAME_BYTES as usize);
+                    frames += 1;
+                }
+            }
+            assert_eq!(frames, expected);
+        }
+    }
+
+    #[test]
     fn a_two_way_radio_pauses_for_others_and_still_fills_most_of_the_time() {
         for air_bps in [1_200, 9_600] {
             let (used, ..) = stream(air_bps, 0..0, true);
@@ -272,7 +318,26 @@ mod tests {
             };
             let now = times.by_ref().take(MAX_QUERY_GAP_FRAMES as usize).find(is_asked).unwrap();
             backlog.take_answer(now, 10 * FRAME_BYTES);
-            assert!(backlog.path().is_some() && backlog.ready_at().is_none());
+            assert!(backlog.path().is_some() && backlog.ready_at() == Some(now + LONGEST_HOLD_US));
+            let later = backlog.ask_at().unwrap();
+            assert!(backlog.take_query(later));
+            backlog.take_answer(later, 11 * FRAME_BYTES);
+            assert!(backlog.ready_at().is_none());
         }
+    }
+
+    #[test]
+    fn a_modem_that_cannot_send_is_given_one_more_routine_frame_and_then_only_urgent_ones() {
+        let (mut backlog, mut waiting) = (Backlog::new(Uptime(0), Some(1_200), 9_600, false), 10);
+        for now in (0..86_400).map(|second| Uptime(second * 1_000_000)) {
+            if backlog.take_query(now) {
+                backlog.take_answer(now, waiting * FRAME_BYTES);
+            }
+            if backlog.ready_at().is_some_and(|at| at <= now) {
+                backlog.count_frame(now, FRAME_BYTES as usize);
+                waiting += 1;
+            }
+        }
+        assert_eq!((waiting, backlog.ready_at(), backlog.urgent_at()), (11, None, Some(Uptime(2 * LONGEST_HOLD_US))));
     }
 }

@@ -3,6 +3,7 @@
 use driftcast_core::node::Gaps;
 
 use super::cookie::Cookie;
+use super::seal::Word;
 
 /// The length of a challenge, and of the shortest poll. So a stranger is sent no more than it sent.
 pub const FRAME_BYTES: usize = 9;
@@ -25,6 +26,8 @@ const ACK: u8 = 0xF6;
 const GAPS: u8 = 0xF7;
 /// After a reply, this asks for gaps. A node takes it for padding.
 const ASKS: u8 = 0;
+/// After that, this goes before a word that is offered. A node takes both for a part of a later format.
+const OFFER: [u8; 2] = [0x0F, size_of::<Word>() as u8];
 
 /// The top bit of the byte that has a keepalive's pause.
 const IS_QUIET: u8 = 0x80;
@@ -62,13 +65,15 @@ pub enum Control {
     Challenge(Cookie),
     /// The answer to a challenge.
     Echo(Cookie),
+    /// The same from an end that already has a word for this wire, and keeps it.
+    SealedEcho(Cookie, Word),
     /// Draws a report from a peer that knows us, and a challenge from one that does not.
     Poll { id: u32, padded_to: usize },
     /// The answer to a poll. The count of bytes wraps.
     Report { id: u32, received_bytes: u32 },
     /// A poll with terms in place of its padding, so an earlier release answers it with a report.
     Keepalive { id: u32, terms: Terms },
-    /// The answer to a keepalive: a report, and how long ago its sender last got a new heartbeat. A *crowded* gateway
+    /// The answer to a keepalive: a report, and the age of its sender's newest heartbeat. A *crowded* gateway
     /// has thousands of idle guests, and is not to be told by each of them what another gateway has pushed.
     Reply { id: u32, received_bytes: u32, heartbeat_age_us: u64, is_crowded: bool },
     /// Goes before each of the `count` frames, up to 15, that a gateway sends to all its idle guests.
@@ -110,6 +115,7 @@ impl Control {
         match (kind, rest) {
             (CHALLENGE, []) => Some(Self::Challenge(cookie)),
             (ECHO, []) => Some(Self::Echo(cookie)),
+            (ECHO, &[i, j, k, l]) => Some(Self::SealedEcho(cookie, [i, j, k, l])),
             (POLL, _) if e & !IS_QUIET == 0 || !may_end_keepalive(rest, e & IS_QUIET != 0) => {
                 Some(Self::Poll { id, padded_to: frame.len() })
             }
@@ -150,6 +156,7 @@ impl Control {
         match self {
             Self::Challenge(cookie) => put(&[&[CHALLENGE], &cookie]),
             Self::Echo(cookie) => put(&[&[ECHO], &cookie]),
+            Self::SealedEcho(cookie, word) => put(&[&[ECHO], &cookie, &word]),
             Self::Poll { id, padded_to } => {
                 put(&[&[POLL], &id.to_be_bytes(), &[0; 4], &vec![0; padded_to.saturating_sub(FRAME_BYTES)]]);
             }
@@ -172,11 +179,21 @@ impl Control {
     }
 
     /// Its frame. If it is a reply, that ends with the first of `frames`, which is taken out, if both fit in `mtu`. A reply
-    /// also `asks` for gaps.
-    pub(super) fn with_first_of(self, frames: &mut Vec<Vec<u8>>, mtu: usize, asks: bool) -> Vec<u8> {
+    /// also `asks` for gaps, and has the `offer` of a word.
+    pub(super) fn with_first_of(
+        self,
+        frames: &mut Vec<Vec<u8>>,
+        mtu: usize,
+        asks: bool,
+        offer: Option<Word>,
+    ) -> Vec<u8> {
         let mut frame = self.to_frame();
-        frame.extend((asks && matches!(self, Self::Reply { .. })).then_some(ASKS));
-        if matches!(self, Self::Reply { .. }) && frames.first().is_some_and(|first| frame.len() + first.len() <= mtu) {
+        if !matches!(self, Self::Reply { .. }) {
+            return frame;
+        }
+        frame.extend(asks.then_some(ASKS));
+        offer.inspect(|word| frame.extend(OFFER.iter().chain(word)));
+        if frames.first().is_some_and(|first| frame.len() + first.len() <= mtu) {
             frame.extend(frames.remove(0));
         }
         frame
@@ -196,10 +213,16 @@ impl Control {
     }
 }
 
-/// Whether a reply asks for gaps, and the frame of the node's that follows it.
+/// Whether a reply asks for gaps, and what follows that.
 pub fn after_reply(frame: &[u8]) -> (bool, &[u8]) {
     let rest = frame.get(REPLY_BYTES..).unwrap_or_default();
     rest.strip_prefix(&[ASKS]).map_or((false, rest), |rest| (true, rest))
+}
+
+/// The word that is offered at the start of what [`after_reply`] leaves, and the frame of the node's that follows.
+pub fn split_offer(rest: &[u8]) -> (Option<Word>, &[u8]) {
+    let offer = rest.strip_prefix(&OFFER).and_then(<[u8]>::split_first_chunk);
+    offer.map_or((None, rest), |(word, frame)| (Some(*word), frame))
 }
 
 /// Starts a frame with gaps. A keepalive or an acknowledgement must follow.

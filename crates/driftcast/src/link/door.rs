@@ -12,11 +12,14 @@ use super::Wiring;
 use super::control::{self, Control};
 use super::cookie::Cookies;
 use super::datagram::{self, host_of};
+use super::seal::Word;
 
 /// Once challenges have had half of their share, an address gets one at most this often. Until then nothing is kept.
 const CHALLENGE_GAP_US: u64 = 200_000;
 /// Challenges take at most one part in this many of the link's rate.
 const CHALLENGE_RATE_DIVISOR: u64 = 20;
+/// Beyond the first half of that share, all the ports of one host get at most one part in this many of it.
+const HOST_CHALLENGE_DIVISOR: u64 = 4;
 /// Answers to polls cannot wait, and are dropped beyond one part in this many of it.
 const ANSWER_RATE_DIVISOR: u64 = 2;
 /// When a budget's upkeep runs low, an address's answers take at most one part in this many of its refill.
@@ -83,6 +86,7 @@ pub enum Verdict {
     /// It has echoed its cookie.
     Admit {
         round_trip_us: u64,
+        word: Option<Word>,
     },
     Challenge(Control),
     /// The frame counts as dropped.
@@ -93,7 +97,9 @@ pub enum Verdict {
 pub struct Door {
     addresses: Turns,
     hosts: Turns,
-    /// All challenges, and those that took no address's turn.
+    /// The hosts' turns at the second half of the challenges.
+    challenged_hosts: Turns,
+    /// All challenges, and those of the first half.
     challenges: [Pacer; 2],
     answers: Pacer,
 }
@@ -102,14 +108,17 @@ impl Door {
     pub fn new() -> Self {
         // Trucks that lost their gateway together also come back together.
         let (challenges, answers) = ([Pacer::by_the_second(), Pacer::by_the_second()], Pacer::by_the_second());
-        Self { addresses: Turns::new(), hosts: Turns::new(), challenges, answers }
+        Self { addresses: Turns::new(), hosts: Turns::new(), challenged_hosts: Turns::new(), challenges, answers }
     }
 
     pub fn judge(&mut self, limits: &Limits, cookies: &Cookies, from: SocketAddr, frame: &[u8]) -> Verdict {
+        let admit = |cookie, word| {
+            let age_us = cookies.age_us(limits.now, from, &cookie);
+            age_us.map_or(Verdict::Refuse, |round_trip_us| Verdict::Admit { round_trip_us, word })
+        };
         match Control::parse(frame) {
-            Some(Control::Echo(cookie)) => cookies
-                .age_us(limits.now, from, &cookie)
-                .map_or(Verdict::Refuse, |round_trip_us| Verdict::Admit { round_trip_us }),
+            Some(Control::Echo(cookie)) => admit(cookie, None),
+            Some(Control::SealedEcho(cookie, word)) => admit(cookie, Some(word)),
             // Never answered, or two daemons could be set to challenge each other for ever.
             Some(Control::Challenge(_)) => Verdict::Refuse,
             _ if frame.len() >= control::FRAME_BYTES && self.may_challenge(limits, from) => {
@@ -122,13 +131,16 @@ impl Door {
     fn may_challenge(&mut self, limits: &Limits, to: SocketAddr) -> bool {
         let (now, wire_bytes) = (limits.now, control::FRAME_BYTES + datagram::overhead_bytes(to));
         let rate_bps = limits.rate_bps / CHALLENGE_RATE_DIVISOR;
-        let is_free = limits.budget.is_none() && self.challenges[1].free_at() <= now;
+        let is_spare = self.challenges[1].free_at() <= now;
+        let host_gap_us = (HOST_CHALLENGE_DIVISOR * wire_bytes as u64 * 8_000_000).div_ceil(rate_bps.max(1));
         let may = self.challenges[0].free_at() <= now
-            && (is_free || self.addresses.take(now, to, CHALLENGE_GAP_US, 0))
+            && (is_spare || now >= *self.addresses.next_at(to))
+            && (is_spare || self.challenged_hosts.take(now, host_of(to), host_gap_us, 1_000_000 / host_gap_us))
+            && ((is_spare && limits.budget.is_none()) || self.addresses.take(now, to, CHALLENGE_GAP_US, 0))
             && self.may_spend(limits, to, Answer::Challenge, wire_bytes);
         if may {
             self.challenges[0].spend(now, wire_bytes, rate_bps);
-            self.challenges[1].spend(now, if is_free { wire_bytes } else { 0 }, rate_bps / 2);
+            self.challenges[1].spend(now, if is_spare { wire_bytes } else { 0 }, rate_bps / 2);
         }
         may
     }
@@ -156,5 +168,27 @@ impl Door {
         now >= *self.addresses.next_at((to, answer))
             && self.hosts.take(now, (host_of(to), answer), host_gap_us, burst)
             && self.addresses.take(now, (to, answer), address_gap_us, 0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_host_that_knocks_from_all_its_ports_leaves_challenges_for_others() {
+        let (mut door, cookies) = (Door::new(), Cookies::new(&[7; 64]));
+        let poll = Control::Poll { id: 1, padded_to: 0 }.to_frame();
+        let mut challenged = 0;
+        for port in 0..50_000 {
+            let limits = Limits::of_rate(Uptime(1_000_000 + u64::from(port) * 400), 1_000_000);
+            let mut knock = |from: ([u8; 4], u16)| door.judge(&limits, &cookies, from.into(), &poll);
+            knock(([192, 0, 2, 1], port));
+            if port % 500 == 0 {
+                challenged +=
+                    u32::from(matches!(knock(([198, 51, 100, (port / 500) as u8], 1)), Verdict::Challenge(_)));
+            }
+        }
+        assert!(challenged >= 90, "{challenged} of 100");
     }
 }

@@ -6,6 +6,7 @@
 
 mod backlog;
 mod budget;
+mod capacity;
 mod cohorts;
 pub mod control;
 pub mod cookie;
@@ -20,6 +21,7 @@ mod multicast;
 mod options;
 pub mod program;
 mod resolve;
+pub mod seal;
 mod spec;
 mod tnc;
 mod turns;
@@ -27,8 +29,10 @@ mod udp;
 mod wiring;
 
 use std::io;
+use std::net::SocketAddr;
 use std::os::fd::BorrowedFd;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use driftcast_core::node::{Burst, LinkId, Node, Traffic};
@@ -36,6 +40,7 @@ use driftcast_core::{Now, Uptime};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use budget::keep_spares;
+use capacity::{Capacity, Headcount};
 pub use cohorts::Claims;
 pub use datagram::Inbox;
 pub(crate) use https::Refusal;
@@ -49,6 +54,8 @@ use crate::host::Waker;
 const SEND_BATCH_FRAMES: usize = 64;
 /// A burst counts as this many of them, since each draws a report that must be received.
 const BURST_WEIGHT: usize = 4;
+/// The longest that the node's thread waits for a link's file to be written. A stalled disk must not stop the relaying.
+const DISK_PATIENCE: Duration = Duration::from_secs(2);
 /// Stands between the problems of one link.
 const PROBLEM_SEPARATOR: &str = "; ";
 
@@ -114,9 +121,19 @@ trait Transport: Send {
         None
     }
 
+    /// Polls the named peers that have been quiet for long, and says whether any has answered lately.
+    fn sound_peers(&mut self, wiring: &mut Wiring) -> Option<bool> {
+        self.named_peer_answers(wiring.now.uptime)
+    }
+
     /// How many peers it serves without a core link.
     fn idle_peers(&self) -> usize {
         0
+    }
+
+    /// How many guests it has, if it has any or is there for them.
+    fn guests(&self) -> Option<Headcount> {
+        None
     }
 
     /// Adds what its guests claim to have.
@@ -160,9 +177,25 @@ trait Transport: Send {
     fn wake(&mut self, _wiring: &mut Wiring) {}
 }
 
+/// A `--link` that can be opened without a name server.
+#[derive(Clone)]
+pub(crate) struct Resolved {
+    pub spec: LinkSpec,
+    /// The addresses of the name to bind. They are needed at once, so that a port in use is refused.
+    bind: Vec<SocketAddr>,
+}
+
+impl Resolved {
+    /// It waits for the name server, so the node's thread must not call it.
+    pub fn look_up(spec: LinkSpec) -> Self {
+        let bind = if let Medium::Udp { bind, .. } = &spec.medium { resolve::look_up(bind) } else { Vec::new() };
+        Self { spec, bind }
+    }
+}
+
 /// One open `--link`.
 pub struct Link {
-    spec: LinkSpec,
+    pub(crate) resolved: Resolved,
     transport: Box<dyn Transport>,
     accounts: Accounts,
     burst: Burst,
@@ -174,8 +207,16 @@ impl Link {
     /// Fails on what waiting will not cure, such as a port in use. An absent interface, address
     /// or serial port is no failure: the link comes up when it does.
     pub fn new(spec: LinkSpec, data: &Path, waker: &Waker, now: Now) -> Result<Self> {
+        Self::open(Resolved::look_up(spec), data, waker, now)
+    }
+
+    /// [`Self::new`] without the wait for a name server.
+    pub(crate) fn open(resolved: Resolved, data: &Path, waker: &Waker, now: Now) -> Result<Self> {
+        let spec = &resolved.spec;
         let transport: Result<Box<dyn Transport>> = match &spec.medium {
-            Medium::Udp { bind, peers } => udp::Udp::new(bind, peers, data, waker).map(|udp| Box::new(udp) as _),
+            Medium::Udp { bind, peers } => {
+                udp::Udp::new(bind, &resolved.bind, peers, data, waker).map(|udp| Box::new(udp) as _)
+            }
             Medium::Multicast { group, interface } => {
                 multicast::Multicast::new(*group, interface.clone()).map(|group| Box::new(group) as _)
             }
@@ -189,7 +230,7 @@ impl Link {
         };
         let transport = transport.with_context(|| format!("cannot open link {spec}"))?;
         let accounts = Accounts::new(spec.clone(), data, now)?;
-        Ok(Self { spec, transport, accounts, burst: Burst::default(), is_behind: false })
+        Ok(Self { resolved, transport, accounts, burst: Burst::default(), is_behind: false })
     }
 
     /// Opens what is closed. Call it every second, and when the network has changed.
@@ -250,20 +291,26 @@ impl Link {
         TransportReport { up: self.transport.is_up(), named_peer_answers, peers, idle_peers, ..report }
     }
 
+    /// Whether a peer that the operator named has answered in the last 65 s. `None` if it names none. One that has been
+    /// quiet for nearly that long is polled, whatever `nat` says, so only a link that is asked pays for knowing.
+    pub fn sound_peers(&mut self, node: &mut Node, now: Now) -> Option<bool> {
+        self.transport.sound_peers(&mut self.accounts.wiring(node, now))
+    }
+
     /// What it was opened with.
     pub fn spec(&self) -> &LinkSpec {
-        &self.spec
+        &self.resolved.spec
     }
 
     /// As [`Self::close`], while the node runs on.
     pub fn remove(self, node: &mut Node, now: Now) {
         self.accounts.leave(node, now);
-        self.close(now);
+        self.accounts.close(now, DISK_PATIENCE);
     }
 
     /// Records exactly what was spent, before a clean stop.
     pub fn close(self, now: Now) {
-        self.accounts.close(now);
+        self.accounts.close(now, Duration::MAX);
     }
 }
 
@@ -272,6 +319,17 @@ pub fn claims(links: &[Link]) -> Claims {
     let mut claims = Claims::new();
     links.iter().for_each(|link| link.transport.add_claims(&mut claims));
     claims
+}
+
+/// Shares the node's room for guests among the links. Call it every second, before they are maintained.
+pub(crate) fn share_room(links: &mut [Link], node: &Node) {
+    let hosts = links.iter_mut().filter_map(|link| Some((link.transport.guests()?, &mut link.accounts)));
+    let (held, accounts): (Vec<_>, Vec<_>) = hosts.unzip();
+    let capacity = Capacity::within(node.memory_limit_bytes());
+    let vacancies = capacity.vacancies(&held);
+    for (accounts, share) in accounts.into_iter().zip(capacity.share(&held)) {
+        (accounts.most_guests, accounts.vacancies) = (Some(share), vacancies.clone());
+    }
 }
 
 /// Tells the links what has changed in the node. Call it before sending, and before sleeping.

@@ -9,8 +9,10 @@ use std::os::fd::BorrowedFd;
 
 use driftcast_core::Uptime;
 use driftcast_core::node::{LinkConfig, LinkId, LinkKind, Traffic};
+use nix::ifaddrs::getifaddrs;
+use nix::net::if_::InterfaceFlags;
 use rustix::net::{netdevice, sockopt};
-use socket2::{InterfaceIndexOrAddress, Socket};
+use socket2::{InterfaceIndexOrAddress, SockRef, Socket};
 
 use super::datagram::{self, DatagramSocket, Route};
 use super::options::MAX_MTU;
@@ -71,6 +73,16 @@ impl Multicast {
             .map_err(|_| io::Error::other(format!("there is no interface {name}")))
     }
 
+    /// Fails if the interface is switched off or has no carrier. A sandbox may forbid the question.
+    fn check_carrier(&self) -> io::Result<()> {
+        let Some(name) = &self.interface else { return Ok(()) };
+        let mut all = getifaddrs().into_iter().flatten();
+        if all.any(|it| it.interface_name == *name && !it.flags.contains(InterfaceFlags::IFF_LOWER_UP)) {
+            return Err(io::Error::other(format!("cannot send or hear: {name} is down; {NEEDS}")));
+        }
+        Ok(())
+    }
+
     fn group_on(&self, interface_index: u32) -> SocketAddr {
         let mut group = self.group;
         if let SocketAddr::V6(group) = &mut group {
@@ -88,13 +100,10 @@ impl Multicast {
 
     fn listen(&self, interface_index: u32) -> io::Result<DatagramSocket> {
         let socket = self.bind(interface_index)?;
-        match self.group {
-            SocketAddr::V4(group) => {
-                socket.set_multicast_all_v4(false)?;
-                socket.join_multicast_v4_n(group.ip(), &InterfaceIndexOrAddress::Index(interface_index))?;
-            }
-            SocketAddr::V6(group) => socket.join_multicast_v6(group.ip(), interface_index)?,
+        if self.group.is_ipv4() {
+            socket.set_multicast_all_v4(false)?;
         }
+        join(&socket, self.group, interface_index)?;
         DatagramSocket::new(socket)
     }
 
@@ -111,7 +120,8 @@ impl Multicast {
     }
 
     /// Joins again if the interface, its address or its MTU is not what it was.
-    fn check(&mut self, wiring: &mut Wiring) -> io::Result<()> {
+    fn check(&mut self, wiring: &mut Wiring, network_changed: bool) -> io::Result<()> {
+        self.check_carrier().inspect_err(|_| self.leave(wiring))?;
         let interface_index = self.interface_index().inspect_err(|_| self.leave(wiring))?;
         let (sender, outcome) = match (wiring.spec().direction != Direction::Receive)
             .then(|| self.sender(interface_index, wiring.spec().rate_bps))
@@ -127,10 +137,18 @@ impl Multicast {
         if let Some(joined) = self.joined.as_mut().filter(is_same) {
             if interface_index == ANY_INTERFACE {
                 joined.listener = listener;
+            } else {
+                drop(listener);
+            }
+            // The interface may have gone and come back since the last look.
+            if network_changed {
+                let rejoined = join(&SockRef::from(&joined.listener.descriptor()), self.group, interface_index);
+                rejoined.inspect_err(|_| self.leave(wiring))?;
             }
             return outcome;
         }
         self.leave(wiring);
+        join(&SockRef::from(&listener.descriptor()), self.group, interface_index)?;
         let kind = if route.is_some() { LinkKind::Shared } else { LinkKind::ReceiveOnly };
         let (mtu, frame_overhead) = (route.map_or(MAX_MTU, |route| route.mtu), datagram::overhead_bytes(self.group));
         let link = wiring.open(LinkConfig { kind, rate_bps: u64::MAX, mtu, frame_overhead });
@@ -181,6 +199,22 @@ impl Multicast {
     }
 }
 
+/// Joins afresh. A socket remembers a membership that the kernel has ended, and giving that up ends another socket's
+/// instead. So the link's other sockets must have been closed first.
+fn join(socket: &Socket, group: SocketAddr, interface_index: u32) -> io::Result<()> {
+    match group {
+        SocketAddr::V4(group) => {
+            let interface = InterfaceIndexOrAddress::Index(interface_index);
+            let _ = socket.leave_multicast_v4_n(group.ip(), &interface);
+            socket.join_multicast_v4_n(group.ip(), &interface)
+        }
+        SocketAddr::V6(group) => {
+            let _ = socket.leave_multicast_v6(group.ip(), interface_index);
+            socket.join_multicast_v6(group.ip(), interface_index)
+        }
+    }
+}
+
 fn queue_bytes(rate_bps: u64) -> usize {
     (rate_bps / 8 * QUEUE_US / 1_000_000) as usize
 }
@@ -188,7 +222,7 @@ fn queue_bytes(rate_bps: u64) -> usize {
 impl Transport for Multicast {
     fn maintain(&mut self, wiring: &mut Wiring, network_changed: bool) -> io::Result<()> {
         if network_changed || self.needs_check {
-            let outcome = self.check(wiring);
+            let outcome = self.check(wiring, network_changed);
             self.needs_check = outcome.is_err();
             outcome?;
         }

@@ -82,6 +82,14 @@ pub struct LinkSpec {
 }
 
 impl LinkSpec {
+    /// Whether the device fetches by it from a peer or a mirror that it names.
+    pub(super) fn fetches(&self) -> bool {
+        match &self.medium {
+            Medium::Udp { peers, .. } => self.direction == Direction::Both && !peers.is_empty(),
+            medium => matches!(medium, Medium::Mirror(_)),
+        }
+    }
+
     /// Whether the device fetches by it from a peer that it names, and nobody can name this end.
     pub(super) fn is_uplink(&self) -> bool {
         match &self.medium {

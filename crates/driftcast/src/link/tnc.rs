@@ -119,6 +119,10 @@ impl Transport for Tnc {
         self.modem.as_ref()?.backlog.ready_at()
     }
 
+    fn urgent_at(&self, _link: LinkId) -> Option<Uptime> {
+        self.modem.as_ref()?.backlog.urgent_at()
+    }
+
     fn send(&mut self, wiring: &mut Wiring, _to: LinkId, frame: &[u8], traffic: Traffic) {
         self.with_modem(wiring, |modem, wiring| {
             let frame = if modem.backlog.path().is_some() {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path as FilePath;
+use std::time::Duration;
 
 use anyhow::Result;
 use driftcast_core::budget::Meter;
@@ -12,8 +13,12 @@ use driftcast_core::{Now, Uptime, Version};
 use tracing::{Level, debug, enabled, info, warn};
 
 use super::budget::{self, Budget};
+use super::capacity::{Capacity, Headcount, Vacancies};
 use super::turns::Turns;
 use super::{Direction, LinkSpec, PROBLEM_SEPARATOR, Transport, TransportReport};
+
+/// A heartbeat is asked for this much later than `confirm` says, by when the one that was signed then has reached the peer.
+const CONFIRM_SLACK_US: u64 = 20_000_000;
 
 /// What a link keeps whatever its medium.
 pub struct Accounts {
@@ -31,8 +36,11 @@ pub struct Accounts {
     allowed: [bool; 5],
     /// What was last logged of each outlet.
     silences: BTreeMap<LinkId, Option<Silence>>,
-    /// The counter of the node's heartbeat, and since when the node has had it.
-    heartbeat: (Version, Uptime),
+    /// How often to ask for a heartbeat, whatever `confirm` says.
+    spot_check_us: Option<u64>,
+    /// Its part of the node's room for guests, once that has been shared out.
+    pub most_guests: Option<Headcount>,
+    pub vacancies: Vacancies,
     pub report: TransportReport,
 }
 
@@ -55,7 +63,9 @@ impl Accounts {
             budget: Budget::open(data, &spec, now)?,
             allowed: allowed(Allowance::UNLIMITED),
             silences: BTreeMap::new(),
-            heartbeat: (Version::NONE, now.uptime),
+            spot_check_us: None,
+            most_guests: None,
+            vacancies: Vacancies::default(),
             report: TransportReport {
                 name: spec.label(),
                 mtu: spec.mtu,
@@ -67,9 +77,7 @@ impl Accounts {
     }
 
     pub fn wiring<'a>(&'a mut self, node: &'a mut Node, now: Now) -> Wiring<'a> {
-        let wiring = Wiring { accounts: self, node, now };
-        wiring.accounts.heartbeat = (wiring.heartbeat_counter(), wiring.heartbeat_at());
-        wiring
+        Wiring { accounts: self, node, now }
     }
 
     /// Notes that a core link, which may be another link's, may have a frame at another time than it had.
@@ -126,8 +134,8 @@ impl Accounts {
         node.ask_for_room(now, &self.spec.label(), 0);
     }
 
-    pub fn close(self, now: Now) {
-        self.budget.into_iter().for_each(|budget| budget.close(now));
+    pub fn close(self, now: Now, patience: Duration) {
+        self.budget.into_iter().for_each(|budget| budget.close(now, patience));
     }
 }
 
@@ -175,23 +183,46 @@ impl Wiring<'_> {
         self.node.heartbeat().map_or(Version::NONE, |heartbeat| heartbeat.counter)
     }
 
-    /// When the node last got a new heartbeat, by any link, or else when the link was opened.
-    pub fn heartbeat_at(&self) -> Uptime {
-        let (counter, since) = self.accounts.heartbeat;
-        if counter == self.heartbeat_counter() { since } else { self.now.uptime }
+    /// See [`Node::heartbeat_age_us`].
+    pub fn heartbeat_age_us(&self) -> u64 {
+        self.node.heartbeat_age_us(self.now.uptime)
     }
 
-    /// When to ask for a heartbeat, on a link that is sent them only when it asks and can pay for one.
+    /// When to ask for a heartbeat, of a peer that last brought one at `confirmed_at`. Between clocks that differ, each
+    /// heartbeat is old when it comes, and that may no more than double the cost.
+    pub fn confirm_at(&self, confirmed_at: Option<Uptime>) -> Option<Uptime> {
+        let age_us = self.confirm_age_us()?;
+        let old_at = self.now.uptime + age_us.saturating_sub(self.heartbeat_age_us());
+        Some(confirmed_at.map_or(old_at, |at| old_at.max(at + age_us / 2)))
+    }
+
+    /// The age at which to ask for a newer heartbeat, on a link that is sent them only when it asks and can pay for one.
     /// After a new root, only a heartbeat confirms the old releases that were signed again, so it is asked for at once.
-    pub fn confirm_at(&self) -> Option<Uptime> {
+    pub fn confirm_age_us(&self) -> Option<u64> {
         let confirm_us = self.spec().confirm_us.filter(|_| !self.is_holding_back())?;
+        let confirm_us = confirm_us.min(self.accounts.spot_check_us.unwrap_or(u64::MAX));
         let counter = self.heartbeat_counter();
         let is_unconfirmed = counter == Version::NONE
             || self
                 .node
                 .newest_releases()
                 .any(|release| release.decision() < release.version && release.version > counter);
-        Some(self.heartbeat_at() + if is_unconfirmed { 0 } else { confirm_us })
+        Some(if is_unconfirmed { 0 } else { confirm_us + CONFIRM_SLACK_US })
+    }
+
+    /// Has a link with `confirm` ask for a heartbeat at least so often.
+    pub fn set_spot_checks(&mut self, period_us: Option<u64>) {
+        self.accounts.spot_check_us = period_us;
+    }
+
+    /// How many guests the link may hold just now.
+    pub fn most_guests(&self) -> Headcount {
+        self.accounts.most_guests.unwrap_or_else(|| Capacity::within(self.node.memory_limit_bytes()).guests())
+    }
+
+    /// See [`Vacancies::take`].
+    pub fn take_vacancy(&self) -> bool {
+        self.accounts.vacancies.take()
     }
 
     /// When the rate next allows a frame.

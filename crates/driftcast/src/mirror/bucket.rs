@@ -6,9 +6,9 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use driftcast_core::Bytes;
 use driftcast_core::mirror::{HEAD, PAYLOADS, STATEMENTS};
-use driftcast_issuer::store::{self, Head, Store};
+use driftcast_issuer::store::{self, Head, Public, Store};
 
-use super::site::Site;
+use super::site::{Site, cache_control};
 
 /// The client writes these to test the server.
 const CLIENTS_OWN: [&str; 2] = ["probe", "pulse"];
@@ -29,18 +29,18 @@ impl Bucket {
                 "it overlaps {issuers}, which has the issuer's state; give the mirror a prefix of its own"
             );
         }
-        Ok(Self { store: store::connect_with_head(address, HEAD)?, last_head: None })
+        Ok(Self { store: store::connect_public(address, Public { head_name: HEAD, cache_control })?, last_head: None })
     }
 }
 
 impl Site for Bucket {
     fn list(&mut self) -> Result<BTreeSet<String>> {
-        let mut paths = BTreeSet::new();
-        for folder in ["", STATEMENTS, PAYLOADS] {
-            paths.extend(self.store.list(folder)?.iter().map(|path| path.trim_start_matches('/').to_owned()));
-        }
-        paths.retain(|path| !CLIENTS_OWN.contains(&&**path));
-        Ok(paths)
+        Ok(self.store.list(STATEMENTS)?.into_iter().chain(self.store.list(PAYLOADS)?).collect())
+    }
+
+    fn list_top(&mut self) -> Result<Vec<String>> {
+        let names = self.store.list("")?.into_iter().map(|path| path.trim_start_matches('/').to_owned());
+        Ok(names.filter(|name| !CLIENTS_OWN.contains(&&**name)).collect())
     }
 
     fn head(&mut self) -> Result<Option<Bytes>> {

@@ -1,10 +1,11 @@
 //! A mirror in a directory, which a web server hands out.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File, TryLockError};
-use std::io::{Read, Write};
+use std::fs::{self, File, Permissions, TryLockError};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use driftcast_core::Bytes;
@@ -17,39 +18,87 @@ use crate::files::{self, TEMP_PREFIX};
 
 /// A temporary file this old was left by a writer that died.
 const ABANDONED: Duration = Duration::from_secs(900);
+/// How the name of a head that is still being written starts. It starts as that of every temporary file does.
+const DRAFT_PREFIX: &str = ".driftcast-head-";
+/// The lock is held for one small write, so a writer that keeps it this long is paused or stalled.
+const LOCK_PATIENCE: Duration = Duration::from_secs(20);
 
 pub struct Directory {
     root: PathBuf,
     last_head: Option<Bytes>,
     abandoned: Vec<PathBuf>,
+    locked_out_at: Option<Instant>,
 }
 
 impl Directory {
-    /// `own` are the daemon's other directories, whose contents it looks after in other ways.
-    pub fn new(root: &Path, own: &[&Path]) -> Result<Self> {
-        let root = std::path::absolute(root)?;
+    /// It does not touch the disk.
+    pub fn new(root: &Path) -> Result<Self> {
+        Ok(Self { root: std::path::absolute(root)?, last_head: None, abandoned: Vec::new(), locked_out_at: None })
+    }
+
+    /// Refuses a file, and a place that overlaps the daemon's `own` directories, which it looks after in other ways.
+    pub fn check_place(&self, own: &[PathBuf]) -> Result<()> {
+        ensure!(!self.root.ancestors().any(Path::is_file), "it is not a directory");
         for own in own {
-            let (real, real_own) = (real_path(&root), real_path(&std::path::absolute(own)?));
+            let (real, real_own) = (real_path(&self.root), real_path(&std::path::absolute(own)?));
             let overlaps = real.starts_with(&real_own) || real_own.starts_with(&real);
             ensure!(!overlaps, "it overlaps {}; give the mirror a place of its own", own.display());
         }
-        Ok(Self { root, last_head: None, abandoned: Vec::new() })
+        Ok(())
     }
 
-    fn list_folder(&mut self, folder: &str, paths: &mut BTreeSet<String>) -> Result<()> {
+    fn list_folder(&mut self, folder: &str) -> Result<Vec<String>> {
+        let mut paths = Vec::new();
         for entry in if_present(fs::read_dir(self.root.join(folder)))?.into_iter().flatten() {
             let entry = entry?;
-            let name = entry.file_name().to_string_lossy().into_owned();
-            if name.starts_with(TEMP_PREFIX) {
+            if entry.file_name().to_string_lossy().starts_with(TEMP_PREFIX) {
                 let age = entry.metadata().ok().and_then(|file| file.modified().ok()?.elapsed().ok());
                 self.abandoned.extend((age > Some(ABANDONED)).then(|| entry.path()));
-            } else if folder.is_empty() && [STATEMENTS, PAYLOADS].contains(&&*name) {
-                self.list_folder(&format!("{name}/"), paths)?;
-            } else if name != "lost+found" {
-                paths.insert(format!("{folder}{name}"));
+            } else {
+                paths.push(Path::new(folder).join(entry.file_name()).to_string_lossy().into_owned());
             }
         }
-        Ok(())
+        Ok(paths)
+    }
+
+    /// Takes the folder's lock, and says whether the writer may go on. It may without, once the holder seems to be paused.
+    fn take_turn(&mut self, folder: &File) -> Result<bool> {
+        match folder.try_lock() {
+            Err(TryLockError::WouldBlock) => {
+                return Ok(self.locked_out_at.get_or_insert_with(Instant::now).elapsed() > LOCK_PATIENCE);
+            }
+            locked => locked?,
+        }
+        self.locked_out_at = None;
+        Ok(true)
+    }
+
+    /// Each writer makes its draft, removes all others, and only then compares the head. So of two that race without the
+    /// lock, the earlier loses its draft or the later sees its head.
+    fn replace_head(&mut self, new: &[u8]) -> Result<bool> {
+        let mut builder = tempfile::Builder::new();
+        let mut draft =
+            builder.prefix(DRAFT_PREFIX).permissions(Permissions::from_mode(0o644)).tempfile_in(&self.root)?;
+        // A paused writer of an earlier release has its draft under the name of any temporary file.
+        let rivals = if self.locked_out_at.is_some() { TEMP_PREFIX } else { DRAFT_PREFIX };
+        for entry in fs::read_dir(&self.root)? {
+            let entry = entry?;
+            if entry.file_name().to_string_lossy().starts_with(rivals) && entry.path() != draft.path() {
+                if_present(fs::remove_file(entry.path()))?;
+            }
+        }
+        if self.get(HEAD, MAX_FILE_BYTES)? != self.last_head {
+            return Ok(false);
+        }
+        // Web servers make the ETag from the length and the time in whole seconds, so no two heads may share a second.
+        let path = self.root.join(HEAD);
+        let after_last = path.metadata().and_then(|last| last.modified()).map(|time| time + Duration::from_secs(1));
+        draft.write_all(new)?;
+        draft.as_file().set_modified(after_last.map_or(SystemTime::now(), |time| time.max(SystemTime::now())))?;
+        draft.as_file().sync_data()?;
+        let is_placed = if_present(draft.persist(path).map_err(io::Error::from))?.is_some();
+        RealDisk.sync_dir(&self.root)?;
+        Ok(is_placed)
     }
 }
 
@@ -61,32 +110,30 @@ fn real_path(path: &Path) -> PathBuf {
 
 impl Site for Directory {
     fn list(&mut self) -> Result<BTreeSet<String>> {
-        let mut paths = BTreeSet::new();
         self.abandoned.clear();
-        self.list_folder("", &mut paths).map(|()| paths)
+        // Abandoned files lie at the top too.
+        self.list_top()?;
+        Ok(self.list_folder(STATEMENTS)?.into_iter().chain(self.list_folder(PAYLOADS)?).collect())
+    }
+
+    fn list_top(&mut self) -> Result<Vec<String>> {
+        let names = self.list_folder("")?.into_iter();
+        Ok(names.filter(|name| ![STATEMENTS, PAYLOADS, "lost+found"].contains(&&**name)).collect())
     }
 
     fn head(&mut self) -> Result<Option<Bytes>> {
-        self.last_head = self.get(HEAD, MAX_FILE_BYTES)?;
+        let head = self.get(HEAD, MAX_FILE_BYTES)?;
+        // The lock that kept this writer out may since have been given up and taken again.
+        self.locked_out_at.take_if(|_| head != self.last_head);
+        self.last_head = head;
         Ok(self.last_head.clone())
     }
 
     fn swap_head(&mut self, new: Bytes) -> Result<bool> {
         RealDisk.create_dir_all(&self.root, Access::Public)?;
-        let lock = File::open(&self.root)?;
-        match lock.try_lock() {
-            Err(TryLockError::WouldBlock) => return Ok(false),
-            locked => locked?,
-        }
-        if self.get(HEAD, MAX_FILE_BYTES)? != self.last_head {
-            return Ok(false);
-        }
-        // Web servers make the ETag from the length and the time in whole seconds, so no two heads may share a second.
-        let path = self.root.join(HEAD);
-        let after_last = path.metadata().and_then(|last| last.modified()).map(|time| time + Duration::from_secs(1));
-        let time = after_last.map_or(SystemTime::now(), |time| time.max(SystemTime::now()));
-        files::write_with(&path, |file| file.write_all(&new).and_then(|()| file.set_modified(time)))?;
-        Ok(true)
+        let folder = File::open(&self.root)?;
+        Ok(self.take_turn(&folder)?
+            && self.replace_head(&new).with_context(|| format!("cannot write {}", self.root.join(HEAD).display()))?)
     }
 
     fn get(&mut self, path: &str, most_bytes: usize) -> Result<Option<Bytes>> {

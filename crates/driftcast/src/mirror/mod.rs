@@ -8,21 +8,25 @@ mod leftovers;
 mod scrub;
 mod server;
 mod site;
+mod stored;
 mod writer;
 
 use std::net::{SocketAddr, TcpListener};
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::channel;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use driftcast_core::statement::FleetId;
 
 use self::directory::Directory;
-use self::site::Site;
+use self::site::{Occupied, Site};
 use crate::daemon::{Handle, Setup};
 
 /// How the name of each mirror begins, among the links of a report.
 pub const NAME_START: &str = "mirror ";
+const INSPECTION_LIMIT: Duration = Duration::from_secs(10);
 
 #[derive(Debug, PartialEq, Args)]
 pub struct MirrorArgs {
@@ -66,8 +70,8 @@ impl MirrorArgs {
             let name = format!("{NAME_START}{}", place.trim_end_matches('/'));
             ensure!(sites.iter().all(|(other, _)| *other != name), "{name} is given twice");
             let others = self.mirror.iter().filter(|other| *other != place && !other.contains("://")).map(Path::new);
-            let own: Vec<_> = others.chain([&*setup.paths.data, &*setup.paths.floor]).collect();
-            let site = open_site(place, &own, issuers, setup.trust.fleet());
+            let own: Vec<_> = others.chain([&*setup.paths.data, &*setup.paths.floor]).map(Path::to_owned).collect();
+            let site = open_site(place, own, issuers, setup.trust.fleet());
             sites.push((
                 name.clone(),
                 site.with_context(|| format!("cannot keep a {}", name.replacen(' ', " in ", 1)))?,
@@ -77,14 +81,20 @@ impl MirrorArgs {
     }
 }
 
-fn open_site(place: &str, own: &[&Path], issuers: Option<&str>, fleet: FleetId) -> Result<Box<dyn Site>> {
+fn open_site(place: &str, own: Vec<PathBuf>, issuers: Option<&str>, fleet: FleetId) -> Result<Box<dyn Site>> {
     if place.starts_with("s3://") {
         return Ok(Box::new(bucket::Bucket::new(place, issuers)?));
     }
     ensure!(!place.is_empty() && !place.contains("://"), "a mirror is kept in a directory or at s3://BUCKET/PREFIX");
-    let mut directory = Directory::new(Path::new(place), own)?;
-    site::survey(&mut directory, fleet)?;
-    Ok(Box::new(directory))
+    let (mut directory, (tell, verdict)) = (Directory::new(Path::new(place))?, channel());
+    let mut inspect = move || {
+        directory.check_place(&own)?;
+        site::survey(&mut directory, fleet).err().filter(|error| error.is::<Occupied>()).map_or(Ok(()), Err)
+    };
+    std::thread::Builder::new().name("mirror".into()).spawn(move || tell.send(inspect()))?;
+    // A disk that fails or stalls must not keep the other links from starting. The writer looks again, and reports it.
+    verdict.recv_timeout(INSPECTION_LIMIT).unwrap_or(Ok(()))?;
+    Ok(Box::new(Directory::new(Path::new(place))?))
 }
 
 impl Mirrors {

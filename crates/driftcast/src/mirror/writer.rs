@@ -5,7 +5,7 @@ use std::io;
 use std::sync::mpsc::RecvTimeoutError;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use driftcast_core::mirror::{
     self, BlockFile, HEARTBEATS, Head, Heartbeats, MAX_FILE_BYTES, Offer, StatementFile, merge_heartbeats,
     merge_releases,
@@ -17,6 +17,7 @@ use tracing::{info, warn};
 use super::leftovers::Leftovers;
 use super::scrub::{Content, Scrub};
 use super::site::{self, Block, Site};
+use super::stored::Stored;
 use crate::daemon::Handle;
 use crate::link::TransportReport;
 
@@ -29,6 +30,8 @@ const MEND_PERIOD: Duration = Duration::from_secs(60);
 const RETRY: Duration = Duration::from_secs(2);
 /// A new release waits this long for its newest payload, since each change of the head wakes every device.
 const RIPENING: Duration = Duration::from_secs(2);
+/// Another writer may hear of a new root, or of the end of a conflict, this long before this one does.
+const CATCHING_UP: Duration = Duration::from_secs(5);
 /// A writer that has lost the race for the head this often in a row reports it.
 const MOST_RACES: u32 = 100;
 
@@ -47,6 +50,9 @@ struct Writer {
     races: u32,
     /// The blocks that could not be written, with the cause and when to try again.
     unwritten: BTreeMap<String, (String, Instant)>,
+    left_out_at: Option<Instant>,
+    /// What the last whole step could not put right.
+    shortfall: Option<String>,
 }
 
 pub fn start(name: String, site: Box<dyn Site>, handle: Handle) -> Result<()> {
@@ -63,7 +69,11 @@ pub fn start(name: String, site: Box<dyn Site>, handle: Handle) -> Result<()> {
         started_at: Instant::now(),
         races,
         unwritten,
+        left_out_at: None,
+        shortfall: None,
     };
+    // Its first step may be the one that stalls.
+    writer.handle.tell_of_mirror(TransportReport { name: name.clone(), up: true, ..TransportReport::default() });
     std::thread::Builder::new().name("mirror".into()).spawn(move || writer.run(&name))?;
     Ok(())
 }
@@ -79,6 +89,7 @@ impl Writer {
                     let outcome = self.update(&offer);
                     let trouble = outcome.as_ref().err().map(|error| format!("{error:#}"));
                     let trouble = trouble.or_else(|| self.unwritten.values().next().map(|(cause, _)| cause.clone()));
+                    let trouble = trouble.or(self.shortfall.clone());
                     let pause = outcome.unwrap_or(RETRY).min(if trouble.is_some() { RETRY } else { MEND_PERIOD });
                     match (&problem, &trouble) {
                         (None, Some(trouble)) => warn!("{name} is not up to date: {trouble}"),
@@ -114,28 +125,32 @@ impl Writer {
                 files
             }
         };
-        let trust = self.longest_chain(&offer.trust, old.as_ref())?;
-        let theirs = self.releases_of(old.as_ref(), &trust, &mut files)?;
-        let old_heartbeats =
-            self.site.get(HEARTBEATS, MAX_FILE_BYTES)?.and_then(|bytes| Heartbeats::from_bytes(&bytes).ok());
+        let stored = Stored::read(&mut *self.site, old.as_ref(), &offer.trust, &self.verified, &mut files)?;
+        let trust = &stored.trust;
+        // If they cannot be read they are written again, and every other writer then adds its own.
+        let old_heartbeats = self.site.get(HEARTBEATS, MAX_FILE_BYTES).ok().flatten();
+        let old_heartbeats = old_heartbeats.and_then(|bytes| Heartbeats::from_bytes(&bytes).ok());
         let known = offer.heartbeats.iter().chain(old_heartbeats.iter().flat_map(|old| &old.0));
-        let heartbeats = merge_heartbeats(&trust, known.cloned());
+        let heartbeats = merge_heartbeats(trust, known.cloned());
 
-        let all = offer.releases.iter().chain(&theirs).cloned();
         let will_give = |spec: &PayloadSpec| offer.payloads.contains_key(&spec.id) || has(&files, spec);
-        let intended = merge_releases(&trust, &heartbeats, all, will_give);
+        let intended = merge_releases(trust, &heartbeats, &stored.releases, &offer.releases, will_give);
+        // Before any write, since a full disk fails them all.
+        let swept = self.sweep(&stored, &intended, &mut files);
         let is_written = self.write_blocks(offer, &intended, &mut files);
 
-        let (ripe, unripe): (Vec<_>, Vec<_>) = self.ripeness(offer, &files).into_iter().partition(|(_, is)| *is);
-        let ready = ripe.into_iter().map(|(release, _)| release).chain(theirs);
-        let releases = merge_releases(&trust, &heartbeats, ready, |spec| has(&files, spec));
+        let ripe = self.ripe(offer, &files);
+        let releases = merge_releases(trust, &heartbeats, &stored.releases, &ripe, |spec| has(&files, spec));
         let statements = trust.roots()[1..].iter().chain(releases.iter().map(Release::statement));
         self.write_statements(statements.clone(), &mut files)?;
         self.verified = releases.iter().map(|it| (StatementFile::of(it.statement()), it.clone())).collect();
         if old_heartbeats.is_none() {
             self.site.put(HEARTBEATS, heartbeats.to_bytes().into())?;
         }
-        let head = Head::new(&trust, &releases, |spec| has(&files, spec));
+        let mut head = Head::new(trust, &releases, |spec| has(&files, spec));
+        for (entry, _) in stored.unsurpassed(&releases) {
+            old.iter().for_each(|old| head.keep_class(entry.class, old));
+        }
         // A server that has just started would otherwise wake its devices with one partial head after another.
         let is_whole = !heartbeats.0.is_empty()
             && intended.iter().flat_map(|release| release.all_payloads()).all(|spec| has(&files, spec));
@@ -148,20 +163,47 @@ impl Writer {
             self.site.put(HEARTBEATS, heartbeats.to_bytes().into())?;
         }
 
-        let payloads = releases.iter().chain(&intended).flat_map(|release| release.all_payloads());
-        let blocks = payloads.flat_map(BlockFile::all).map(|file| file.path());
-        let named = statements.clone().map(|statement| StatementFile::of(statement).path()).chain(blocks).collect();
-        let expired = self.leftovers.expired(&files, &named, Instant::now());
-        self.site.remove(&expired)?;
         if is_written && self.scrub.due_in().is_zero() {
             self.mend_damage(offer, statements, &releases)?;
         }
-        self.files = (!is_written && expired.is_empty()).then_some(files);
-        Ok(match (is_written, unripe.is_empty()) {
+        self.files = (!is_written).then_some(files);
+        let unread = stored.unsurpassed(&releases).next().map(|(_, cause)| cause.clone());
+        let unswept = swept.err().map(|error| format!("{error:#}"));
+        self.shortfall = unread.or(self.left_out(offer, trust, &intended)).or(unswept);
+        Ok(match (is_written, ripe.len() == offer.releases.len() && self.left_out_at.is_none()) {
             (false, _) => Duration::ZERO,
-            (true, false) => RIPENING / 4,
-            (true, true) => self.scrub.due_in(),
+            (true, false) if self.shortfall.is_none() => RIPENING / 4,
+            (true, _) => self.scrub.due_in(),
         })
+    }
+
+    /// Removes the files that neither the present head nor the next has named for long enough.
+    fn sweep(&mut self, stored: &Stored, intended: &[Release], files: &mut BTreeSet<String>) -> Result<()> {
+        let releases = || stored.releases.iter().chain(intended);
+        let statements = stored.trust.roots()[1..].iter().chain(releases().map(Release::statement));
+        let blocks = releases().flat_map(|it| it.all_payloads()).flat_map(BlockFile::all).map(|file| file.path());
+        let named = statements.map(|statement| StatementFile::of(statement).path()).chain(blocks).collect();
+        // A statement that cannot be read may name any of them.
+        let named = if stored.unsurpassed(intended).next().is_some() { &*files } else { &named };
+        let expired = self.leftovers.expired(files, named, Instant::now());
+        expired.iter().for_each(|path| _ = files.remove(path));
+        self.site.remove(&expired)
+    }
+
+    /// Which of the node's releases the mirror does not take, in words, once that has lasted.
+    fn left_out(&mut self, offer: &Offer, trust: &Trust, intended: &[Release]) -> Option<String> {
+        let since = self.left_out_at.take().unwrap_or_else(Instant::now);
+        let own = mirror::left_out(offer, intended)?;
+        let cause = match intended.iter().find(|it| it.class == own.class).filter(|_| trust.upholds(own)) {
+            Some(rival) => format!(
+                "it has version {}, which conflicts with that; publish a bundle that includes both with --urgent",
+                rival.version
+            ),
+            None if trust.upholds(own) => "its heartbeat gives that version to another bundle".into(),
+            None => format!("it has the keys of epoch {}, which this machine lacks", trust.epoch()),
+        };
+        (self.left_out_at.insert(since).elapsed() > CATCHING_UP)
+            .then(|| format!("it leaves out {} version {}, since {cause}", own.class, own.version))
     }
 
     fn mend_damage<'a>(
@@ -174,8 +216,7 @@ impl Writer {
         let mut contents: BTreeMap<_, _> = statements.map(statement).collect();
         for file in releases.iter().flat_map(|release| release.all_payloads()).flat_map(BlockFile::all) {
             if let Some(merkle_cap) = offer.payloads.get(&file.spec.id).cloned() {
-                contents
-                    .insert(file.path(), Content::Block(Block { file, merkle_cap, storage: self.handle.storage() }));
+                contents.insert(file.path(), Content::Block(Block { file, merkle_cap, handle: self.handle.clone() }));
             }
         }
         for (path, right) in self.scrub.damaged(&mut *self.site, &contents, releases) {
@@ -197,54 +238,6 @@ impl Writer {
         self.races = if is_swapped { 0 } else { self.races + 1 };
         ensure!(self.races < MOST_RACES, "another writer keeps its head locked, or keeps changing it");
         Ok(is_swapped)
-    }
-
-    fn read(&mut self, file: StatementFile) -> Result<Option<Statement>> {
-        Ok(self.site.get(&file.path(), MAX_FILE_BYTES)?.and_then(|bytes| file.open(&bytes)))
-    }
-
-    /// The node's roots, and any later ones that another writer has left.
-    fn longest_chain(&mut self, own: &Trust, head: Option<&Head>) -> Result<Trust> {
-        let mut trust = own.clone();
-        let Some(head) = head else { return Ok(trust) };
-        for (epoch, file) in (2..).zip(head.roots_after(1)) {
-            let held = trust.roots().get(epoch - 1).map(StatementFile::of);
-            let Some(root) = (held != Some(file)).then(|| self.read(file)).transpose()?.flatten() else { continue };
-            if held.is_none() {
-                // A root that does not follow is left out, with all that it signed.
-                let _ = trust.extend(root);
-            } else if trust.stranded_by(&root).is_ok_and(|other| other.is_some()) {
-                bail!("another writer follows other keys than this one does, from epoch {epoch} on");
-            } else if head.epoch() >= own.epoch() {
-                // The same root may have been sealed twice, and two writers must not take turns at it.
-                let roots = [&trust.roots()[..epoch - 1], &[root], &trust.roots()[epoch..]].concat();
-                trust = Trust::from_roots(roots).unwrap_or(trust);
-            }
-        }
-        Ok(trust)
-    }
-
-    /// The genuine releases that a head names. Whoever can write to a mirror cannot make a writer believe in others.
-    fn releases_of(
-        &mut self,
-        head: Option<&Head>,
-        trust: &Trust,
-        files: &mut BTreeSet<String>,
-    ) -> Result<Vec<Release>> {
-        let mut releases = Vec::new();
-        for file in head.iter().flat_map(|head| &head.releases).map(mirror::Entry::file) {
-            if let Some(known) = self.verified.get(&file) {
-                releases.push(known.clone());
-                continue;
-            }
-            match self.read(file)?.map(|statement| trust.verify_release(&statement)) {
-                Some(Err(error)) if error.needs_upgrade() => bail!("another writer has a later program: {error}"),
-                Some(Ok(release)) => releases.push(release),
-                // It is written again if the node has it.
-                _ => drop(files.remove(&file.path())),
-            }
-        }
-        Ok(releases)
     }
 
     /// Writes some of the blocks that are lacking, short and urgent ones first. Returns whether none is left.
@@ -269,7 +262,7 @@ impl Writer {
                 continue;
             }
             // A disk that is too full for one payload may still take a revocation.
-            match self.site.put_block(Block { file, merkle_cap: merkle_cap.clone(), storage: self.handle.storage() }) {
+            match self.site.put_block(Block { file, merkle_cap: merkle_cap.clone(), handle: self.handle.clone() }) {
                 Ok(bytes) => (step_bytes, _) = (step_bytes + bytes, files.insert(file.path())),
                 Err(error) => self.give_up(&file.spec, &error, files),
             }
@@ -280,7 +273,8 @@ impl Writer {
     /// Leaves a payload for later. On a full disk its blocks are removed, since they would keep out a revocation.
     fn give_up(&mut self, spec: &PayloadSpec, error: &anyhow::Error, files: &mut BTreeSet<String>) {
         let paths: Vec<_> = BlockFile::all(spec).map(|file| file.path()).collect();
-        let is_full = error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::StorageFull);
+        let kind = error.downcast_ref().map(io::Error::kind);
+        let is_full = matches!(kind, Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded));
         if is_full && self.site.remove(&paths).is_ok() {
             files.retain(|path| !paths.contains(path));
         }
@@ -288,17 +282,17 @@ impl Writer {
         self.unwritten.extend(paths.into_iter().map(|path| (path, (format!("{error:#}"), retry_at))));
     }
 
-    /// The node's releases, each with whether the head may name it yet.
-    fn ripeness(&mut self, offer: &Offer, files: &BTreeSet<String>) -> Vec<(Release, bool)> {
+    /// Those of the node's releases that the head may name by now.
+    fn ripe(&mut self, offer: &Offer, files: &BTreeSet<String>) -> Vec<Release> {
         let earlier = std::mem::take(&mut self.seen_at);
-        let ripeness = |release: &Release| {
+        let is_ripe = |release: &&Release| {
             let file = StatementFile::of(release.statement());
             let seen_at = *self.seen_at.entry(file).or_insert(earlier.get(&file).copied().unwrap_or_else(Instant::now));
             let is_given = |it: &Release| it.len == 0 || it.payloads().take(1).all(|spec| has(files, spec));
             let is_given = is_given(release) && release.staged().is_none_or(is_given);
-            (release.clone(), is_given || seen_at.elapsed() > RIPENING)
+            is_given || seen_at.elapsed() > RIPENING
         };
-        offer.releases.iter().map(ripeness).collect()
+        offer.releases.iter().filter(is_ripe).cloned().collect()
     }
 
     fn write_statements<'a>(

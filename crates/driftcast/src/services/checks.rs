@@ -3,13 +3,13 @@
 //! `DATA/checks/` keeps the commands, so that an import into a stopped device runs them too, and each class's last
 //! rejection, so that status shows it across restarts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
 use driftcast_core::statement::Release;
 use driftcast_core::{ClassName, Version, is_cancelled};
@@ -24,6 +24,8 @@ use crate::files;
 
 /// No class has this name.
 const SETTINGS_NAME: &str = "@commands";
+/// An empty file that says that the saved checks came from a config.
+const FROM_CONFIG_NAME: &str = "@from-config";
 /// How much of a failed check's output goes into its reason.
 const MAX_REASON_BYTES: u64 = 500;
 /// How often a running check is asked whether its bundle is still wanted.
@@ -66,24 +68,70 @@ impl CheckArgs {
         saved.with_context(|| format!("{} is damaged; start the daemon once, to have it written again", path.display()))
     }
 
-    /// Saves the checks, and forgets what other commands have rejected.
-    /// The same words in another directory may be the same check, so their rejections stand until they pass.
+    /// Saves the checks. A rejection stands until its bundle passes, or its class has no check.
     pub fn remember(&self, data: &Path) -> Result<()> {
+        let marker = folder(data).join(FROM_CONFIG_NAME);
+        if self.check.is_empty() || !self.check.iter().all(|check| check.is_from_config) {
+            // A read-only disk refuses even to remove what is not there.
+            marker.exists().then(|| fs::remove_file(&marker)).transpose()?;
+            return self.save(data);
+        }
+        self.save(data)?;
+        if marker.exists() { Ok(()) } else { files::write(&marker, Vec::<u8>::new()) }
+    }
+
+    fn save(&self, data: &Path) -> Result<()> {
         let last = Self::recall(data).ok();
         if last.as_ref().is_some_and(|last| last == self || last.check.is_empty() && self.check.is_empty()) {
             return Ok(());
         }
-        if !last.is_some_and(|last| last.check_timeout == self.check_timeout && last.commands().eq(self.commands())) {
-            for class in rejections(data).keys() {
-                fs::remove_file(folder(data).join(class.as_str()))?;
-            }
+        for class in rejections(data).keys().filter(|class| self.of(class).is_none()) {
+            fs::remove_file(folder(data).join(class.as_str()))?;
         }
         fs::create_dir_all(folder(data))?;
         files::write(&settings_path(data), serde_json::to_vec_pretty(&Summed::new(self))?)
     }
 
-    fn commands(&self) -> impl Iterator<Item = (&ClassName, &Vec<String>)> {
-        self.check.iter().map(|check| (&check.class, &check.words))
+    /// Whether `other` has each of these checks.
+    pub fn is_within(&self, other: &Self) -> bool {
+        self.check.iter().all(|check| other.has(check))
+    }
+
+    /// The saved checks, if there are any that may have come from a command line.
+    pub fn recall_flags(data: &Path) -> Result<Option<Self>> {
+        let saved = (!folder(data).join(FROM_CONFIG_NAME).exists()).then(|| Self::recall(data)).transpose()?;
+        Ok(saved.filter(|saved| !saved.check.is_empty()))
+    }
+
+    /// Adds a command line's checks to these of a config.
+    pub fn add_flags(&mut self, flags: &Self) -> Result<()> {
+        for check in self.check.extract_if(.., |check| flags.of(&check.class).is_some()) {
+            ensure!(
+                flags.has(&check),
+                "the device was last given another check of {} than the config's; nothing was changed. Run `driftcast \
+                 device init` with the config, or give DATA instead of --config to go by the device's settings",
+                check.class
+            );
+        }
+        self.check.extend(flags.check.iter().cloned());
+        self.check_timeout = self.check_timeout.max(flags.check_timeout);
+        Ok(())
+    }
+
+    fn has(&self, check: &Program) -> bool {
+        self.of(&check.class).is_some_and(|own| own.runs_as(check))
+    }
+
+    /// The classes whose bundles `other` tests in another way.
+    fn differences(&self, other: &Self) -> BTreeSet<ClassName> {
+        let classes = self.check.iter().chain(&other.check).map(|check| &check.class);
+        let differs =
+            |class: &&ClassName| self.of(class) != other.of(class) || self.check_timeout != other.check_timeout;
+        classes.filter(differs).cloned().collect()
+    }
+
+    fn of(&self, class: &ClassName) -> Option<&Program> {
+        self.check.iter().find(|check| check.class == *class)
     }
 }
 
@@ -118,15 +166,15 @@ impl Checker {
     }
 
     /// Takes the checks of `args`. The old check of a class that is no longer `taken` stays, since a bundle may be on its
-    /// way to it. `taken` is empty for all.
-    pub fn change(&self, mut args: CheckArgs, taken: &[ClassName]) {
+    /// way to it. `taken` is empty for all. Returns the classes whose checks have changed.
+    pub fn change(&self, mut args: CheckArgs, taken: &[ClassName]) -> BTreeSet<ClassName> {
         let mut own = locked(&self.args);
-        args.check.extend(own.check.drain(..).filter(|old| !taken.is_empty() && !taken.contains(&old.class)));
-        *own = args;
+        args.check.extend(own.check.iter().filter(|old| !taken.is_empty() && !taken.contains(&old.class)).cloned());
+        std::mem::replace(&mut *own, args).differences(&own)
     }
 
     fn check_of(&self, class: &ClassName) -> Option<Program> {
-        locked(&self.args).check.iter().find(|check| check.class == *class).cloned()
+        locked(&self.args).of(class).cloned()
     }
 
     /// Kills the checks that are running. They reject nothing.

@@ -5,16 +5,20 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::RecvTimeoutError;
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use driftcast_core::node::{ClassState, Event, Status};
 use driftcast_core::statement::OpaClass;
 use driftcast_core::{ClassName, Version};
-use driftcast_store::Paths;
+use driftcast_store::{Paths, locked};
 use tokio::sync::watch;
 
 use super::systemd;
 use crate::daemon::Handle;
+
+/// How often the file of a removed bundle is looked at, until it has gone.
+const LINGER_LOOK: Duration = Duration::from_secs(1);
 
 /// A bundle that the node has reported active, or the retirement that has removed it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,7 +28,8 @@ pub struct Active {
     pub sha256: Option<String>,
     pub bytes: u64,
     pub path: PathBuf,
-    /// Tells a repaired or restored file from the one before, though their version is the same.
+    /// Tells a repaired or restored file from the one before, though their version is the same. It is empty if there is
+    /// none. The node reports a removal before the disk has made it, so that may still have one.
     pub file: String,
     pub opa: Option<OpaClass>,
     /// See [`driftcast_core::node::ClassStatus::unchanged_since`].
@@ -36,9 +41,21 @@ impl Active {
         Self { version, sha256: None, bytes: 0, path, file: String::new(), opa: None, unchanged_since: None }
     }
 
+    /// Whether it is a removal that programs cannot see yet.
+    pub(super) fn lingers(&self) -> bool {
+        self.sha256.is_none() && !self.file.is_empty()
+    }
+
     /// Whether this is still the bundle of that earlier version, to which the steps of rollouts have only given a new number.
     pub(super) fn only_renumbers(&self, version: Version) -> bool {
         self.unchanged_since.is_some_and(|since| (since..self.version).contains(&version))
+    }
+
+    /// As [`Self::only_renumbers`], where the version alone does not say whether `earlier` came before a repair or after it.
+    pub(super) fn only_follows(&self, earlier: &Self) -> bool {
+        self.unchanged_since.is_some()
+            && (self.unchanged_since, &self.sha256) == (earlier.unchanged_since, &earlier.sha256)
+            && self.version > earlier.version
     }
 }
 
@@ -48,6 +65,7 @@ pub struct Device {
     pub active: watch::Receiver<BTreeMap<ClassName, Active>>,
     pub data: PathBuf,
     pub handle: Handle,
+    follower: Weak<Mutex<Follower>>,
 }
 
 impl Device {
@@ -56,36 +74,63 @@ impl Device {
     ///
     /// `dropped` are classes that a hook or OPA has had, and that are no longer taken. A node that has lost its floor does not
     /// know that it had them, so they are removed with no version.
-    pub fn follow(handle: Handle, paths: Paths, mut dropped: Vec<ClassName>) -> io::Result<Self> {
-        let (publish, active) = watch::channel(BTreeMap::new());
-        let device = Self { active, data: paths.data.clone(), handle: handle.clone() };
+    pub fn follow(handle: Handle, paths: Paths, dropped: Vec<ClassName>) -> io::Result<Self> {
+        let ((publish, active), data) = (watch::channel(BTreeMap::new()), paths.data.clone());
         let (events, watchdog) = (handle.subscribe(), systemd::Watchdog::new());
+        let follower = Follower { handle: handle.clone(), paths, dropped, known: BTreeMap::new(), publish };
+        let follower = Arc::new(Mutex::new(follower));
+        let device = Self { active, data, handle, follower: Arc::downgrade(&follower) };
         let follow = move || {
-            let mut known = BTreeMap::new();
             loop {
-                let answer = handle.with_node(|node, now| node.status(now));
-                let pause = if answer.is_ok() { watchdog.interval() } else { Duration::ZERO };
-                if let Ok(status) = answer {
+                let mut pause = Duration::ZERO;
+                if locked(&follower).look().is_some() {
                     watchdog.feed();
-                    // A reload may have had one of them taken again.
-                    dropped.retain(|class| status.classes.get(class).is_none_or(|it| it.state == ClassState::Relaying));
-                    known = active_bundles(status, &known, &paths);
-                    for class in &dropped {
-                        known
-                            .entry(class.clone())
-                            .or_insert_with(|| Active::removed(Version::NONE, paths.active(class)));
-                    }
-                    publish.send_replace(known.clone());
+                    let lingers = locked(&follower).known.values().any(Active::lingers);
+                    pause = watchdog.interval().min(if lingers { LINGER_LOOK } else { Duration::MAX });
                 }
                 match events.recv_timeout(pause).as_deref() {
                     Err(RecvTimeoutError::Disconnected) => return,
-                    Ok(Event::Activated { class, .. }) => drop(known.remove(class)),
+                    Ok(Event::Activated { class, .. }) => drop(locked(&follower).known.remove(class)),
                     _ => {}
                 }
             }
         };
         std::thread::Builder::new().name("follower".into()).spawn(follow)?;
         Ok(device)
+    }
+
+    /// Takes the `dropped` classes anew after a reload. The node has no event for one that had no bundle at that moment.
+    pub fn change_dropped(&self, dropped: Vec<ClassName>) {
+        if let Some(follower) = self.follower.upgrade() {
+            let mut follower = locked(&follower);
+            follower.dropped = dropped;
+            follower.look();
+        }
+    }
+}
+
+struct Follower {
+    handle: Handle,
+    paths: Paths,
+    dropped: Vec<ClassName>,
+    known: BTreeMap<ClassName, Active>,
+    publish: watch::Sender<BTreeMap<ClassName, Active>>,
+}
+
+impl Follower {
+    /// Publishes what is active now, unless the node does not answer.
+    fn look(&mut self) -> Option<()> {
+        let status = self.handle.with_node(|node, now| node.status(now)).ok()?;
+        // During a reload, the node takes a class again before it leaves the list.
+        let is_taken = |class| status.classes.get(class).is_some_and(|it| it.state != ClassState::Relaying);
+        let dropped = Vec::from_iter(self.dropped.iter().filter(|class| !is_taken(*class)));
+        self.known = active_bundles(status, &self.known, &self.paths);
+        for class in dropped {
+            let removed = || Active::removed(Version::NONE, self.paths.active(class));
+            self.known.entry(class.clone()).or_insert_with(removed);
+        }
+        self.publish.send_replace(self.known.clone());
+        Some(())
     }
 }
 
@@ -94,17 +139,16 @@ fn active_bundles(status: Status, known: &BTreeMap<ClassName, Active>, paths: &P
     let classes = status.classes.into_iter().filter_map(|(class, status)| {
         let version = status.version.or(status.removed_version)?;
         let (sha256, bytes, path) = (status.sha256, status.bytes.unwrap_or_default(), paths.active(&class));
-        let same = known.get(&class).filter(|active| active.version == version && active.sha256 == sha256).cloned();
+        let is_same = |active: &&Active| active.version == version && active.sha256 == sha256 && !active.lingers();
+        let same = known.get(&class).filter(is_same).cloned();
         let (opa, unchanged_since) = (status.opa, status.unchanged_since);
-        let new = || match sha256 {
-            Some(_) => Active { version, sha256, bytes, file: identity(&path), path, opa, unchanged_since },
-            None => Active { opa, unchanged_since, ..Active::removed(version, path) },
-        };
+        let new = || Active { version, sha256, bytes, file: identity(&path), path, opa, unchanged_since };
         Some((class, same.unwrap_or_else(new)))
     });
     classes.collect()
 }
 
 fn identity(path: &Path) -> String {
-    path.metadata().map(|file| format!("{}:{}.{}", file.ino(), file.mtime(), file.mtime_nsec())).unwrap_or_default()
+    let file = path.metadata().ok().filter(|found| found.is_file());
+    file.map(|file| format!("{}:{}.{}", file.ino(), file.mtime(), file.mtime_nsec())).unwrap_or_default()
 }

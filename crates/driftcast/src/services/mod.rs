@@ -71,8 +71,19 @@ pub struct Running {
 }
 
 impl Running {
-    /// A hook that stays the same is neither cut short nor run again.
-    pub fn change_hooks(&mut self, args: HookArgs) -> Result<()> {
+    /// Gives the services the hooks, and the classes that the node now takes, which are all if `taken` is `None`.
+    /// A hook that stays the same is not cut short, and runs again only if it has failed.
+    pub fn configure(&mut self, args: HookArgs, taken: Option<&BTreeSet<ClassName>>) -> Result<()> {
+        let used = hooks::recorded_classes(&self.paths.data).filter(|class| args.covers(class));
+        let used = used.chain(api::opa::asked_classes(&self.paths.data));
+        self.dropped = used.filter(|class| taken.is_some_and(|taken| !taken.contains(class))).collect();
+        let earlier = self.device.clone();
+        self.change_hooks(args)?;
+        earlier.inspect(|device| device.change_dropped(self.dropped.clone()));
+        Ok(())
+    }
+
+    fn change_hooks(&mut self, args: HookArgs) -> Result<()> {
         if let Some(hooks) = &self.hooks {
             hooks.change(args);
             return Ok(());
@@ -117,12 +128,9 @@ impl Served {
         let daemon = Daemon::open_in_groups(setup, newest, groups)?;
         signals.forward_to(daemon.handle())?;
         listener.iter().for_each(|_| daemon.handle().start_counting());
-        let used = hooks::recorded_classes(&paths.data).filter(|class| hooks.covers(class));
-        let used = used.chain(api::opa::asked_classes(&paths.data));
-        let dropped = used.filter(|class| taken.as_ref().is_some_and(|taken| !taken.contains(class))).collect();
-        let (tuner, handle) = (daemon.tuner.clone(), daemon.handle());
+        let (tuner, handle, dropped) = (daemon.tuner.clone(), daemon.handle(), Vec::new());
         let mut running = Running { tuner, handle, paths, dropped, device: None, hooks: None, threads: Vec::new() };
-        running.change_hooks(hooks)?;
+        running.configure(hooks, taken.as_ref())?;
         if listener.is_some() || systemd::is_listening() {
             let thread = start(listener, running.device()?, memory_bytes)?;
             running.threads.push(thread);
@@ -164,9 +172,14 @@ impl Served {
 
 /// Refuses a reload that changes any of these settings, each of which comes with whether it is the same.
 pub fn refuse_changes<const N: usize>(settings: [(&str, bool); N]) -> Result<()> {
-    let changed: Vec<_> = settings.into_iter().filter_map(|(name, is_same)| (!is_same).then_some(name)).collect();
-    ensure!(changed.is_empty(), "only a restart can change {}", changed.join(", "));
+    let changed = changed(settings);
+    ensure!(changed.is_empty(), "only a restart can change {changed}");
     Ok(())
+}
+
+/// Lists the names of those `settings` that are not the same.
+pub fn changed<const N: usize>(settings: [(&str, bool); N]) -> String {
+    Vec::from_iter(settings.into_iter().filter_map(|(name, is_same)| (!is_same).then_some(name))).join(", ")
 }
 
 fn listen(address: SocketAddr) -> Result<TcpListener> {

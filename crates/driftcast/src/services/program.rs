@@ -23,7 +23,7 @@ pub const END_LIMIT: Duration = Duration::from_secs(1);
 pub const LAST_OUTPUT: Duration = Duration::from_millis(100);
 
 /// One `CLASS=COMMAND`. A config file puts its directory and a NUL first, which no command line can.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Program {
     pub class: ClassName,
     /// The program and its arguments; never empty.
@@ -32,6 +32,14 @@ pub struct Program {
     /// Left out, also of a checksum, if that is not known.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub dir: Option<PathBuf>,
+    #[serde(skip)]
+    pub is_from_config: bool,
+}
+
+impl PartialEq for Program {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.class, &self.words, &self.dir) == (&other.class, &other.words, &other.dir)
+    }
 }
 
 impl FromStr for Program {
@@ -42,9 +50,10 @@ impl FromStr for Program {
         let (class, command) = text.split_once('=').context("it must be CLASS=COMMAND")?;
         let words = shlex::split(command).context("the command has an unclosed quote")?;
         ensure!(!words.is_empty(), "the command is empty");
+        let is_from_config = dir.is_some();
         // It is saved as text.
         let dir = dir.or_else(|| std::env::current_dir().ok().filter(|dir| dir.to_str().is_some()));
-        Ok(Self { class: class.trim().parse()?, words, dir })
+        Ok(Self { class: class.trim().parse()?, words, dir, is_from_config })
     }
 }
 
@@ -59,6 +68,12 @@ pub fn check_classes(role: &str, programs: &[Program], may_run: impl Fn(&ClassNa
 }
 
 impl Program {
+    /// Whether it is the same command in the same directory, by whatever path.
+    pub fn runs_as(&self, other: &Self) -> bool {
+        let real_dir = |it: &Self| it.dir.clone().map(|dir| dir.canonicalize().unwrap_or(dir));
+        (&self.class, &self.words, real_dir(self)) == (&other.class, &other.words, real_dir(other))
+    }
+
     /// Fails if the kernel could not start it.
     pub fn find(&self, role: &str) -> Result<()> {
         let dir = self.dir.clone().map_or_else(std::env::current_dir, Ok)?;

@@ -102,7 +102,7 @@ fn every_role_signs_in_a_token_and_no_secret_reaches_a_file() {
         refused "not one of" dc issuer rotate issuer --key "$(jq -r .uri maps.key)&pin-value=246810"; lacks 246810 said
         dc issuer rotate issuer --key "$root" --delegate "$maps=maps"; delivers 'deny 18'
         dc issuer join office --trust issuer/trust.json --key "$(jq -r .uri maps.key)"
-        dc issuer publish office maps list; dc issuer export office parcel
+        dc issuer publish office maps list --urgent; dc issuer export office parcel
         dc device import truck parcel; cmp list truck/active/maps
         lacks -e secret -e 246810 maps.key issuer/keys office/keys
 

@@ -271,7 +271,7 @@ fn the_issuers_export_carries_a_delegates_release_whether_or_not_its_daemon_runs
         command
     };
     succeeds(office("join").arg("--trust").arg(fleet.trust()).arg("--key").arg(fleet.path("maps.key")));
-    succeeds(office("publish").arg("maps").arg(file(&fleet, b"closed")));
+    succeeds(office("publish").args(["maps", "--urgent"]).arg(file(&fleet, b"closed")));
     let issuer = fleet.start_issuer(&[udp(at, &[])]);
     let _office = Process::spawn(office("run").arg("--link").arg(udp(address(), &[at])), fleet.path("office.log"));
     let is_carried_to = |device: &Device| {

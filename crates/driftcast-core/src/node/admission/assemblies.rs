@@ -11,12 +11,12 @@ use crate::{ClassId, Version};
 const MAX_ASSEMBLIES: usize = 512;
 
 type Group = (Kind, Option<ClassId>);
-/// The group, the version, and the stamp's nonce in case a version was signed twice.
+/// The group, the version, and the signature's start in case a version was signed twice.
 type Label = (Group, Version, [u8; 4]);
 
 fn label(head: &Head<'_>) -> Label {
     let lead = (head.kind == Kind::Release).then(|| ReleaseLead::peek(head)).flatten();
-    ((head.kind, lead.map(|lead| ClassId::of(lead.class))), head.version, std::array::from_fn(|i| head.bytes[i]))
+    ((head.kind, lead.map(|lead| ClassId::of(lead.class))), head.version, std::array::from_fn(|i| head.signature()[i]))
 }
 
 /// What became of a piece.

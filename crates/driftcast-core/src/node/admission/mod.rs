@@ -24,7 +24,8 @@ use super::timers::Timer;
 use super::{Config, Event, LinkId, witnesses};
 use crate::parcel::{Candidate, OpenParcel};
 use crate::statement::{
-    Assembly, Description, Head, Heartbeat, Kind, Release, ReleaseBody, ReleaseLead, Statement, StatementError, meets,
+    Assembly, Description, Head, Heartbeat, Kind, Release, ReleaseBody, ReleaseLead, Statement, StatementError, Trust,
+    meets,
 };
 use crate::{ClassId, Uptime, Version};
 
@@ -124,7 +125,7 @@ impl Admission {
 
     /// Steps 1 to 3, which cost a few hashes at most.
     fn screen(&mut self, cx: &mut Context<'_>, now: Uptime, head: &Head<'_>) -> Result<Mark, Dropped> {
-        if !self.is_donor(cx, now, head) {
+        if !self.is_donor(cx, now, head) && !self.objections.would_pass_on(cx.catalog, head) {
             cx.is_news(now, head)?;
         }
         let (trust, stamp) = (&cx.catalog.trust, work(head));
@@ -143,14 +144,14 @@ impl Admission {
         Ok(mark)
     }
 
-    /// Whether a link has brought a former release that may serve for its checkpoint, as none has come for a while.
+    /// Whether a link has brought a former release that may serve for its payloads, as nothing has come for a while.
     fn is_donor(&self, cx: &Context<'_>, now: Uptime, head: &Head<'_>) -> bool {
         let takes = |class: &Class, lead: ReleaseLead<'_>| {
-            let checkpoints = class.targets().chain(class.history.donors()).map(|it| &it.checkpoint.payload);
+            let payloads = class.targets().chain(class.history.donors()).flat_map(|it| it.payloads());
             let since = class.history.donor.map_or(Uptime(0), |(_, since)| since);
             class.name.as_str() == lead.class
                 && cx.catalog.upholds(head, lead)
-                && now.since(cx.payloads.last_progress(checkpoints, since)) > STUCK_US
+                && now.since(cx.payloads.last_progress(payloads, since)) > STUCK_US
                 && !cx.would_take(now, class, head.version, lead.urgent)
         };
         let mut classes = cx.catalog.classes.values().filter(|class| class.may_take_donor(head.version));
@@ -187,10 +188,14 @@ impl Admission {
     fn accept(&mut self, cx: &mut Context<'_>, now: Uptime, statement: Statement) -> Result<(), StatementError> {
         if let Some(outcome) = cx.catalog.take_rival(&statement) {
             let release = outcome?;
-            let newest = cx.catalog.classes.get(&release.class.id()).and_then(|class| class.newest.as_ref());
-            if cx.catalog.trust.upholds(&release) || newest.is_some_and(|newest| newest.overlooks(&release)) {
-                self.objections.raise(&statement, now, cx.agenda);
+            if cx.catalog.disputed_rivals().any(|rival| *rival == release) {
+                self.objections.raise_rival(&statement, now, cx.agenda);
             }
+            if cx.catalog.classes.get(&release.class.id()).and_then(Class::missing_urgent) == Some(release.urgent) {
+                cx.files.note_news();
+            }
+            // The next plan stores the statement, if it shows a revocation to be missing.
+            cx.agenda.plan_is_stale = true;
             cx.agenda.events.push_back(Event::Contradicted);
             return Ok(());
         }
@@ -202,12 +207,15 @@ impl Admission {
             cx.agenda.events.push_back(Event::Contradicted);
             return Ok(());
         }
+        if self.objections.would_pass_on(cx.catalog, &head) {
+            self.objections.pass_on(cx.catalog, Release::open(&cx.catalog.trust, &statement)?, now, cx.agenda);
+            return Ok(());
+        }
         if self.is_donor(cx, now, &head) {
-            let release = Release::open(&cx.catalog.trust, &statement)?;
-            let history = &mut cx.catalog.entry(&release.class, cx.config).history;
-            history.donor = Some((release.version, now));
-            history.remember(release);
-            cx.agenda.plan_is_stale = true;
+            cx.take_donor(now, Release::open(&cx.catalog.trust, &statement)?);
+            return Ok(());
+        }
+        if cx.take_if_shortcut(&head, |trust| Release::open(trust, &statement))? {
             return Ok(());
         }
         if head.kind == Kind::Root && head.version.epoch() <= cx.catalog.trust.epoch() {
@@ -231,13 +239,19 @@ impl Admission {
             }
             Kind::Unknown => Err(StatementError::Unknown("a kind")),
             Kind::Heartbeat if statement.head().signer != 0 => Heartbeat::open(&statement).map(|heartbeat| {
-                cx.catalog.delegates.take(heartbeat, now, cx.catalog.signed_time());
+                if cx.catalog.delegates.take(heartbeat, now, cx.catalog.signed_time(), cx.clock) {
+                    cx.files.note_news();
+                    cx.agenda.plan_is_stale = true;
+                }
                 if !cx.catalog.enrolled {
                     cx.catalog.vouch(cx.clock);
                     cx.agenda.plan_is_stale = true;
                 }
             }),
             Kind::Heartbeat => Heartbeat::open(&statement).map(|heartbeat| {
+                if cx.catalog.heartbeat.as_ref().is_none_or(|last| last.newest != heartbeat.newest) {
+                    cx.files.note_news();
+                }
                 cx.agenda.plan_is_stale |= cx.catalog.take_heartbeat(heartbeat);
                 cx.agenda.has_new_heartbeat = true;
                 cx.agenda.timers.set_by(Timer::Soon, now);
@@ -272,7 +286,7 @@ impl Admission {
         cx.catalog.rotated();
         cx.clock.forget_witnesses();
         witnesses::hear_held(cx.catalog, cx.clock, now);
-        if cx.catalog.rumours().next().is_some() {
+        if cx.catalog.classes.values().any(|class| class.record_to_save().is_some()) {
             cx.files.save_notes_early(now, cx.catalog, cx.clock, cx.agenda);
         }
         self.objections = Objections::default();
@@ -307,8 +321,8 @@ impl Admission {
         }
         cx.agenda.counters.refused.fallback_evicted +=
             u64::from(!class.in_between.has_free_place(release.version) && release.version < class.newest_version());
-        class.take(release.clone(), now);
         let is_pressing = class.lacks_urgent(release.urgent);
+        cx.catalog.take_release(release.clone(), cx.config, now);
         witnesses::hear_release(&release, &cx.catalog.trust, cx.clock, now);
         // If its date turns out to be wrong, nothing else would show how long the device has had it.
         match is_pressing {
@@ -328,27 +342,38 @@ impl Admission {
         self.objections.source = None;
         let mut report = ImportReport::default();
         let mut left: VecDeque<_> = parcel.statements.iter().map(|statement| (statement, true)).collect();
-        let mut no_news = Vec::new();
+        let mut unrefused = Vec::new();
         while let Some((statement, is_first_try)) = left.pop_front() {
             cx.make_way_for_carried(statement, &parcel.payloads);
             let screened = self.screen(cx, now, &statement.head());
             let is_no_news = matches!(screened, Err(Dropped::NotNewer));
+            // A node that only relays a class wants its rivals, and is not expected to activate them.
+            let may_be_lost = is_no_news || cx.is_rival_in_taken_class(&statement.head());
             match screened.and_then(|_| self.import_screened(cx, now, statement.clone())) {
-                _ if is_no_news => no_news.push(statement),
                 // A retirement later in the parcel may free a slot.
                 Err(Dropped::Refused(StatementError::TooManyClasses)) if is_first_try => {
                     left.push_back((statement, false))
                 }
-                Ok(()) => report.accepted += 1,
-                Err(Dropped::NotNewer) => report.not_newer += 1,
+                Ok(()) => unrefused.push((may_be_lost.then_some(statement), true)),
+                Err(Dropped::NotNewer) => unrefused.push((may_be_lost.then_some(statement), false)),
                 Err(Dropped::Forged(error) | Dropped::Refused(error)) => report.refused.push(error.to_string()),
             }
             cx.catalog.note_imported(statement);
+            cx.take_donor_if(now, statement, |_, target, former| {
+                target.sha256 == former.sha256 && target.position() > former.position()
+            });
+        }
+        // A shortcut may have come before the release that makes it one.
+        for statement in &parcel.statements {
+            if cx.take_if_shortcut(&statement.head(), |trust| trust.verify_release(statement)) == Ok(true) {
+                cx.catalog.note_imported(statement);
+            }
         }
         // Judged last, since a release later in the parcel may supersede them.
-        for statement in no_news {
-            match cx.why_lost(statement) {
+        for (passed_over, is_new) in unrefused {
+            match passed_over.and_then(|statement| cx.why_lost(statement)) {
                 Some(error) => report.refused.push(error.to_string()),
+                None if is_new => report.accepted += 1,
                 None => report.not_newer += 1,
             }
         }
@@ -363,9 +388,17 @@ impl Admission {
         fetched: Statement,
     ) -> Result<bool, StatementError> {
         self.objections.source = None;
-        match self.screen(cx, now, &fetched.head()).and_then(|_| self.import_screened(cx, now, fetched)) {
+        let outcome =
+            self.screen(cx, now, &fetched.head()).and_then(|_| self.import_screened(cx, now, fetched.clone()));
+        let is_donor = cx.take_donor_if(now, &fetched, |class, target, former| {
+            former.checkpoint.position < target.checkpoint.position
+                && target.offset_of(former.checkpoint.position).is_some()
+                && class.may_take_donor(former.version)
+                && class.history.donors().all(|held| held.version < former.version)
+        });
+        match outcome {
             Ok(()) => Ok(true),
-            Err(Dropped::NotNewer) => Ok(false),
+            Err(Dropped::NotNewer) => Ok(is_donor),
             Err(Dropped::Forged(error) | Dropped::Refused(error)) => Err(error),
         }
     }
@@ -412,6 +445,7 @@ impl Context<'_> {
                 class.map_or(is_upheld, |class| {
                     (is_upheld && self.would_take(now, class, head.version, lead.urgent))
                         || class.may_be_rival(head, lead)
+                        || catalog.may_be_shortcut(class, head, lead)
                 }) || catalog.may_be_orphan(head, lead)
             }
             _ => !catalog.has_passed(head),
@@ -446,7 +480,13 @@ impl Context<'_> {
         }
     }
 
-    /// Why a release is not news, if it is dated after what the device holds. Whoever carried it here expects it to
+    fn is_rival_in_taken_class(&self, head: &Head<'_>) -> bool {
+        let Some(lead) = ReleaseLead::peek(head).filter(|_| head.kind == Kind::Release) else { return false };
+        let class = self.catalog.classes.get(&ClassId::of(lead.class));
+        class.is_some_and(|class| class.takes && class.may_be_rival(head, lead))
+    }
+
+    /// Why a release is passed over, if it is dated after what the device holds. Whoever carried it here expects it to
     /// take effect, and must be told that it will not.
     fn why_lost(&self, statement: &Statement) -> Option<StatementError> {
         let release = self.catalog.trust.verify_release(statement).ok()?;
@@ -467,6 +507,52 @@ impl Context<'_> {
             _ => "the release is dated after the device's own, but has a lower version; if it is the last in `issuer log`, \
                   publish it again",
         }))
+    }
+
+    /// Adds a release to its class's history if it may be the shortcut that is sought, and says whether it did.
+    fn take_if_shortcut(
+        &mut self,
+        head: &Head<'_>,
+        verify: impl FnOnce(&Trust) -> Result<Release, StatementError>,
+    ) -> Result<bool, StatementError> {
+        let lead =
+            ReleaseLead::peek(head).filter(|lead| head.kind == Kind::Release && self.catalog.upholds(head, *lead));
+        let Catalog { classes, trust, .. } = &mut *self.catalog;
+        let seeks = |class: &&mut Class| {
+            lead.is_some_and(|it| {
+                class.name.as_str() == it.class && class.may_take_shortcut(head.version, it.urgent, trust)
+            })
+        };
+        let Some(class) = classes.values_mut().find(seeks) else { return Ok(false) };
+        class.history.remember(verify(trust)?);
+        self.agenda.plan_is_stale = true;
+        Ok(true)
+    }
+
+    fn take_donor(&mut self, now: Uptime, release: Release) {
+        let history = &mut self.catalog.entry(&release.class, self.config).history;
+        history.donor = Some((release.version, now));
+        history.remember(release);
+        self.agenda.plan_is_stale = true;
+    }
+
+    /// Takes a parcel's or a mirror's release as the donor, if it `serves` one that the device would activate.
+    fn take_donor_if(
+        &mut self,
+        now: Uptime,
+        statement: &Statement,
+        serves: impl Fn(&Class, &Release, &ReleaseBody) -> bool,
+    ) -> bool {
+        let Ok(body) = ReleaseBody::unverified(statement) else { return false };
+        let is_served = |class: &Class| class.targets().any(|target| serves(class, target, &body));
+        if self.catalog.classes.get(&body.class.id()).is_some_and(is_served)
+            && let Ok(release) = self.catalog.trust.verify_release(statement)
+            && self.catalog.trust.upholds(&release)
+        {
+            self.take_donor(now, release);
+            return true;
+        }
+        false
     }
 
     /// Lets an in-between release that comes with payloads in without its turn. The plan then keeps the best.

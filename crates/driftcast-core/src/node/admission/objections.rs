@@ -5,12 +5,12 @@
 
 use std::collections::BTreeMap;
 
-use crate::Uptime;
 use crate::node::LinkId;
 use crate::node::agenda::Agenda;
 use crate::node::catalog::Catalog;
 use crate::node::timers::Timer;
-use crate::statement::Statement;
+use crate::statement::{Head, Kind, Release, ReleaseLead, Statement};
+use crate::{ClassId, Uptime};
 
 /// The first wait before a node shows something again unasked. It doubles, so there are only a few repeats in an epoch.
 const FIRST_PAUSE_US: u64 = 60_000_000;
@@ -21,6 +21,8 @@ const FIRST_ROOT_PAUSE_US: u64 = 4_000_000;
 const LULL_US: u64 = 300_000_000;
 /// Displaced releases are sent after the first, second and fourth heartbeat, and so on, until it is one in this many.
 const LONGEST_PAUSE_HEARTBEATS: u32 = 16;
+/// A node passes on this many of its neighbours' left-behind releases at a time. A revoked key can sign any number.
+const MAX_PASSED_ON: usize = 4;
 
 #[derive(Default)]
 pub struct Objections {
@@ -30,7 +32,9 @@ pub struct Objections {
     /// For each link, also when a statement from it last failed its checks.
     roots: BTreeMap<LinkId, (Showings, Uptime)>,
     left_behind: Showings,
-    /// How many have come while the device had a displaced release.
+    /// Neighbours' releases that a root has left behind, one of each class.
+    passed_on: Vec<Release>,
+    /// How many have come while the node had a displaced release or a rival.
     heartbeats: u32,
 }
 
@@ -73,16 +77,50 @@ impl Objections {
 
     /// An issuer that was rebuilt may not know of a class that its rotation has left with no release.
     pub fn show_left_behind(&mut self, catalog: &Catalog, now: Uptime, agenda: &mut Agenda) {
-        if catalog.left_behind().next().is_some() && self.left_behind.take_turn(now, FIRST_PAUSE_US) {
-            catalog.left_behind().for_each(|release| self.raise(release.statement(), now, agenda));
+        let releases = Vec::from_iter(catalog.left_behind().chain(self.unanswered(catalog)).cloned());
+        if !releases.is_empty() && self.left_behind.take_turn(now, FIRST_PAUSE_US) {
+            releases.iter().for_each(|release| self.raise(release.statement(), now, agenda));
         }
+    }
+
+    /// Whether a link has brought a release that a root has left behind, in a class that this node does not report yet.
+    pub fn would_pass_on(&self, catalog: &Catalog, head: &Head<'_>) -> bool {
+        let is_unreported = |lead: ReleaseLead<'_>| {
+            !catalog.upholds(head, lead)
+                && catalog.is_unmentioned(ClassId::of(lead.class))
+                && self.unanswered(catalog).count() < MAX_PASSED_ON
+                && catalog.left_behind().chain(&self.passed_on).all(|known| known.class.as_str() != lead.class)
+        };
+        head.kind == Kind::Release
+            && head.version.epoch() < catalog.trust.epoch()
+            && self.source.is_some()
+            && !catalog.is_issuers
+            && ReleaseLead::peek(head).is_some_and(is_unreported)
+    }
+
+    pub fn pass_on(&mut self, catalog: &Catalog, release: Release, now: Uptime, agenda: &mut Agenda) {
+        self.raise(release.statement(), now, agenda);
+        self.passed_on = self.unanswered(catalog).cloned().chain([release]).collect();
+        self.left_behind = Showings::default();
+    }
+
+    /// The releases that were passed on, in the classes of which the issuer has said nothing since.
+    fn unanswered(&self, catalog: &Catalog) -> impl Iterator<Item = &Release> {
+        self.passed_on.iter().filter(|release| catalog.is_unmentioned(release.class.id()))
+    }
+
+    /// The node drops its neighbours' repeats of a rival as known, so it starts its own.
+    pub fn raise_rival(&mut self, rival: &Statement, now: Uptime, agenda: &mut Agenda) {
+        self.heartbeats = 0;
+        self.raise(rival, now, agenda);
     }
 
     /// Counts a heartbeat. A whole fleet may have a displaced release until the next publication, so it is sent sparingly.
     pub fn show_displaced(&mut self, catalog: &Catalog, now: Uptime, agenda: &mut Agenda) {
-        self.heartbeats = catalog.displaced().next().map_or(0, |_| self.heartbeats + 1);
+        let disputed = || catalog.displaced().chain(catalog.disputed_rivals().filter(|_| !catalog.is_issuers));
+        self.heartbeats = disputed().next().map_or(0, |_| self.heartbeats + 1);
         if self.heartbeats.is_power_of_two() || self.heartbeats.is_multiple_of(LONGEST_PAUSE_HEARTBEATS) {
-            catalog.displaced().for_each(|release| self.raise(release.statement(), now, agenda));
+            disputed().for_each(|release| self.raise(release.statement(), now, agenda));
         }
     }
 

@@ -4,9 +4,9 @@
 
 use super::Class;
 use crate::node::Profile;
-use crate::node::clock::Clock;
+use crate::node::clock::{Clock, millis};
 use crate::statement::Release;
-use crate::{Uptime, Version};
+use crate::{Timestamp, Uptime, Version};
 
 /// A device goes straight from one staged bundle to the next, unless nothing of the next has come for this long.
 const PATIENCE_US: u64 = 60_000_000;
@@ -42,14 +42,22 @@ pub struct Circumstances<'a> {
     pub config: &'a Profile,
     pub clock: &'a Clock,
     pub now: Uptime,
-    /// The version that the heartbeat gives for the class.
-    pub announced: Option<Version>,
     /// Whether the device knows the highest version that it has had.
     pub has_floor: bool,
     /// Whether the staged bundle has failed the operator's check.
     pub is_rejected: bool,
     /// When the last symbol of the staged release came.
     pub progress_at: Uptime,
+    /// The last time that the staged release's signer has given, if that is a delegate.
+    pub delegates_time: Option<Timestamp>,
+}
+
+impl Circumstances<'_> {
+    /// A delegate's time counts only for its own schedule, and only if the device's clock bears it out.
+    fn has_reached(&self, date: Timestamp) -> bool {
+        let is_borne_out = || self.clock.time_ms(millis(self.now)) >= Some(date.unix_ms());
+        self.clock.has_reached(date, self.now) || (self.delegates_time >= Some(date) && is_borne_out())
+    }
 }
 
 fn is_in_audience(release: &Release, config: &Profile) -> bool {
@@ -77,6 +85,12 @@ impl Class {
         self.staged().filter(|_| self.standing().is_some_and(|standing| standing != Standing::Waiting))
     }
 
+    /// The staged release, if its terms are met and it waits only for the room to undo it.
+    pub fn overdue(&self, clock: &Clock, now: Uptime) -> Option<&Release> {
+        let staged = self.scheduled().filter(|_| !self.is_superseded())?;
+        staged.rollout_terms()?.not_before.is_none_or(|date| clock.has_reached(date, now)).then_some(staged)
+    }
+
     /// The staged release, if the device will activate it but waits for the date or needs the general release first.
     pub fn fetched_early(&self) -> Option<&Release> {
         self.scheduled().or(self.due().filter(|due| due.version != self.next_version()))
@@ -96,7 +110,8 @@ impl Class {
     pub(super) fn note_unchanged(&mut self, next: &Release) {
         // A repair keeps its version, and a program may have read the damaged file under that one.
         if self.floor == Some(next.version) {
-            self.work.unchanged_since = Some(Version(next.version.0.saturating_add(1)));
+            let last = self.work.unchanged_since.unwrap_or_default().max(next.version);
+            self.work.unchanged_since = Some(Version(last.0.saturating_add(1)));
             return;
         }
         let is_only_a_step = |active: &&Release| {
@@ -112,12 +127,11 @@ impl Class {
 
     /// Works out the [standing](Self::standing). Returns when time alone may change it.
     pub fn judge_rollout(&mut self, given: &Circumstances<'_>) -> Option<Uptime> {
-        self.highest_heard = self.highest_heard.max(self.rumoured.unwrap_or_default());
-        self.maybe_passed.clear();
-        if !given.has_floor {
-            let doubted = self.candidates().filter(|general| is_in_audience(general, given.config));
-            self.maybe_passed = doubted.map(|general| general.version).collect();
-        }
+        let had_bundle = |staged: &Release| self.last_staged(staged).is_some_and(|last| last.sha256 == staged.sha256);
+        let passed = self.candidates().filter(|general| {
+            is_in_audience(general, given.config) && (!given.has_floor || general.staged().is_some_and(had_bundle))
+        });
+        self.maybe_passed = passed.map(|general| general.version).collect();
         let before = self.verdict.take();
         let staged =
             self.staged().filter(|it| self.takes && self.admits(it) && !self.work.broken.contains(&it.version))?;
@@ -126,6 +140,11 @@ impl Class {
         let (standing, until) = self.standing_in(staged, progress_at, given)?;
         self.verdict = Some(Verdict { staged: staged.clone(), standing, progress_at });
         until
+    }
+
+    /// The staged release that the device runs, or ran until it lost the bundle, unless `next` brings it a revocation.
+    fn last_staged(&self, next: &Release) -> Option<&Release> {
+        self.shown().or(self.lost()).filter(|last| last.is_staged() && next.urgent <= last.general_body().decision())
     }
 
     fn standing_in(
@@ -142,18 +161,17 @@ impl Class {
                 return None;
             }
             // A later statement may have ended the rollout. It may also be a widening, which must drop no device.
-            let is_superseded = given.announced.unwrap_or_default().max(self.highest_heard) > self.newest_version();
-            if (is_superseded || self.work.way_back.is_some()) && had().next().is_none() {
+            if (self.is_superseded() || self.work.way_back.is_some()) && had().next().is_none() {
                 return Some((Standing::Waiting, None));
             }
             let passed = had().filter_map(|bound| bound.rollout_terms()?.not_before).fold(staged.issued, Ord::max);
-            if let Some(date) = terms.not_before.filter(|date| *date > passed && !clock.has_reached(*date, now)) {
+            if let Some(date) = terms.not_before.filter(|date| *date > passed && !given.has_reached(*date)) {
                 return Some((Standing::Waiting, clock.reaches_at(date, now)));
             }
         }
         let patient_until = Some(progress_at + PATIENCE_US).filter(|until| *until > now && !given.is_rejected);
-        Some(match self.shown().filter(|shown| shown.is_staged() && !self.lacks_urgent(staged.urgent)) {
-            Some(shown) if shown.sha256 == staged.sha256 => (Standing::SkipsGeneral, None),
+        Some(match self.last_staged(staged).filter(|_| self.shown().is_some() || !given.is_rejected) {
+            Some(last) if last.sha256 == staged.sha256 => (Standing::SkipsGeneral, None),
             Some(_) if patient_until.is_some() => (Standing::SkipsGeneral, patient_until),
             // It may have had the staged release before it lost its floor, and the general one is below that.
             _ if !given.has_floor && !given.is_rejected => (Standing::SkipsGeneral, None),

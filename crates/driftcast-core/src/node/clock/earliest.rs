@@ -21,6 +21,8 @@ pub struct Earliest {
     /// The wall clock when it last followed a time service.
     pub served_ms: Option<i64>,
     pub signed: Option<Signed>,
+    /// The latest time by the dates of releases and roots, which the heartbeat key cannot sign.
+    pub issued_ms: Option<i64>,
     /// Whether a hardware clock has carried these times. Nothing shows whether it was set while the node was stopped.
     pub rests_on_hardware: bool,
 }
@@ -36,14 +38,6 @@ pub struct Signed {
     pub highest_ms: i64,
 }
 
-/// An [`Earliest`] on disk. Its times are milliseconds since 1970, at the moment of the [`SavedClock`] beside it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct SavedEarliest {
-    pub times: Earliest,
-    /// How far the hardware clock was ahead of the wall clock, if there was one.
-    pub hardware_lead_ms: Option<i64>,
-}
-
 impl Earliest {
     fn shifted(self, by_ms: i64) -> Self {
         let signed = self.signed.map(|it| Signed {
@@ -51,7 +45,8 @@ impl Earliest {
             believed_ms: it.believed_ms + by_ms,
             highest_ms: it.highest_ms + by_ms,
         });
-        Self { served_ms: self.served_ms.map(|served_ms| served_ms + by_ms), signed, ..self }
+        let [served_ms, issued_ms] = [self.served_ms, self.issued_ms].map(|time_ms| Some(time_ms? + by_ms));
+        Self { served_ms, signed, issued_ms, ..self }
     }
 }
 
@@ -98,6 +93,8 @@ impl Clock {
     ///
     /// The issuer's clock may have leapt. So the date is believed no further than a second opinion, where there is one:
     /// the device's own clock unless the date before showed it to be wrong, or else heartbeats that kept pace.
+    ///
+    /// The heartbeat key may have been stolen. So heartbeats cannot overrule a clock that no release or root contradicts.
     pub fn witness(&mut self, heard_ms: i64, date: Timestamp) {
         let [last_ms, own_ms] = [date.unix_ms(), self.kept_ms + heard_ms].map(|time_ms| time_ms - least_ms(heard_ms));
         let before = self.earliest.signed;
@@ -105,13 +102,16 @@ impl Clock {
         let paced_ms = before_ms.filter(|_| self.has_kept_pace);
         let is_wrong = before_ms > Some(own_ms + SKEW_MS) || paced_ms.is_some_and(|it| it < own_ms - SKEW_MS);
         let opinion_ms = if self.is_timed && !is_wrong { before_ms.max(Some(own_ms)) } else { paced_ms };
-        let believed_ms = opinion_ms.map_or(last_ms, |opinion_ms| opinion_ms.min(last_ms));
+        let limit_ms =
+            Some(own_ms + SKEW_MS).filter(|limit_ms| self.is_timed && self.earliest.issued_ms <= Some(*limit_ms));
+        let believed_ms = opinion_ms.into_iter().chain(limit_ms).fold(last_ms, Ord::min);
         let highest_ms = before.map_or(believed_ms, |before| before.highest_ms.max(believed_ms));
         self.earliest.signed = Some(Signed { last_ms, believed_ms, highest_ms });
     }
 
     /// [`Self::witness`] for a release or a root. Most are old when they come, and those say nothing of the time.
     pub fn witness_if_later(&mut self, now: Uptime, date: Timestamp) {
+        self.earliest.issued_ms = self.earliest.issued_ms.max(Some(date.unix_ms() - least_ms(millis(now))));
         if !self.has_reached(date, now) {
             self.witness(millis(now), date);
         }
@@ -131,10 +131,10 @@ impl Clock {
 
     /// Gives up the signed dates when a new root comes, since a thief may have signed them.
     pub fn forget_witnesses(&mut self) {
-        (self.earliest.signed, self.has_kept_pace) = (None, false);
+        (self.earliest.signed, self.earliest.issued_ms, self.has_kept_pace) = (None, None, false);
     }
 
-    /// [`Self::witness`] for a stored heartbeat, when no [`SavedEarliest`] tells more. The kept time has measured how long
+    /// [`Self::witness`] for a stored heartbeat, when no [`Earliest`] tells more. The kept time has measured how long
     /// ago it was heard, which counts only if the uptime or a hardware clock did the measuring.
     pub fn witness_stored(&mut self, heard_ms: i64, date: Timestamp) {
         let is_of_this_boot = self.boot.id.is_some() && heard_ms >= 0;
@@ -150,36 +150,34 @@ impl Clock {
         self.earliest.rests_on_hardware = is_by_hardware;
     }
 
-    pub fn note_hardware_lead(&mut self, lead_ms: i64) {
-        self.boot.hardware_lead_ms = lead_ms;
-    }
-
-    pub fn saved_earliest(&self, now: Uptime) -> SavedEarliest {
-        SavedEarliest {
-            times: self.earliest.shifted(least_ms(millis(now))),
-            hardware_lead_ms: self.boot.has_hardware_clock.then_some(self.boot.hardware_lead_ms),
-        }
+    /// Its times are milliseconds since 1970, at the moment of the [`SavedClock`] beside it.
+    pub fn saved_earliest(&self, now: Uptime) -> Earliest {
+        self.earliest.shifted(least_ms(millis(now)))
     }
 
     /// Carries on what was saved at the moment of `then`.
-    pub fn resume_earliest(&mut self, saved: SavedEarliest, then: &SavedClock, now: Now) {
+    pub fn resume_earliest(&mut self, saved: Earliest, then: &SavedClock, now: Now) {
         let uptime_ms = millis(now.uptime);
         let (sure_ms, by_hardware_ms) = match self.boot.id.zip(then.boot) {
             Some((boot, earlier)) if boot == earlier && uptime_ms >= then.uptime_ms => (uptime_ms - then.uptime_ms, 0),
-            boots => (boots.map_or(0, |_| uptime_ms), self.passed_by_hardware_ms(saved, then, now).unwrap_or(0)),
+            boots => {
+                // The files may have been moved to a machine that was already up, so the wall clock must bear its uptime out.
+                let by_wall_ms = now.wall_ms - then.wall_ms.max(then.kept_ms);
+                let by_hardware_ms = self.passed_by_hardware_ms(saved, then, now).unwrap_or(0);
+                (boots.map_or(0, |_| by_wall_ms.clamp(0, uptime_ms)), by_hardware_ms)
+            }
         };
-        self.earliest = saved.times.shifted(least_ms(sure_ms.max(by_hardware_ms)) - least_ms(uptime_ms));
+        self.earliest = saved.shifted(least_ms(sure_ms.max(by_hardware_ms)) - least_ms(uptime_ms));
         self.earliest.rests_on_hardware |= by_hardware_ms > sure_ms;
         self.observe(now);
     }
 
     /// The least time that has passed since `then`, if a hardware clock ran meanwhile.
-    fn passed_by_hardware_ms(&self, saved: SavedEarliest, then: &SavedClock, now: Now) -> Option<i64> {
-        let lead_ms = saved.hardware_lead_ms.filter(|_| self.boot.has_hardware_clock)?;
-        let by_hardware_ms = (now.wall_ms + self.boot.hardware_lead_ms) - (then.wall_ms + lead_ms);
-        // A wall clock that was behind any other time may have been set right since.
-        let known_ms = saved.times.served_ms.max(saved.times.signed.map(|signed| signed.highest_ms))?;
-        let by_wall_ms = now.wall_ms - known_ms.max(then.wall_ms).max(then.kept_ms);
+    fn passed_by_hardware_ms(&self, saved: Earliest, then: &SavedClock, now: Now) -> Option<i64> {
+        let by_hardware_ms = self.counted_by_hardware_ms(then, now)?;
+        // Clocks that were behind may have been set right since, so the time is carried no further than the wall clock.
+        let known_ms = saved.served_ms.max(saved.signed.map(|signed| signed.highest_ms))?;
+        let by_wall_ms = now.wall_ms - known_ms.max(then.wall_ms);
         // A hardware clock counts whole seconds.
         Some(by_hardware_ms.min(by_wall_ms) - JITTER_MS)
     }

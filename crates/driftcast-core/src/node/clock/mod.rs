@@ -18,7 +18,7 @@ mod tests;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::earliest::{Earliest, SavedEarliest, Signed};
+pub use self::earliest::{Earliest, Signed};
 pub use self::pace::Pace;
 use crate::{Boot, Now, Timestamp, Uptime};
 
@@ -31,6 +31,10 @@ pub const SKEW_MS: i64 = 60_000;
 const RESUMED_MS: i64 = 3_600_000;
 /// A difference this large is a wrong date, and neither drift nor delay.
 const WILD_MS: i64 = 86_400_000;
+/// A hardware clock counts whole seconds, so two readings of its lead may differ by this much although nothing moved.
+const LEAD_JITTER_MS: i64 = 2 * JITTER_MS;
+/// A hardware clock that has gained this much on the wall clock had no date, and has been given one.
+const UNDATED_MS: i64 = 365 * WILD_MS;
 
 /// How far the wall clock is trusted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,7 +58,7 @@ pub enum LoneStep {
     /// The wall clock is behind the hardware clock.
     Lasting,
     /// A boot has undone it, unless the system set the hardware clock as it stopped. The kept time allows for that,
-    /// and so is probably ahead.
+    /// and so may be ahead. The same goes for a boot that the hardware clock shows to have put the wall clock back.
     Undone,
 }
 
@@ -74,6 +78,9 @@ pub struct SavedClock {
     /// The latest time that a signed date or a time service has shown. The notes store it apart from these fields.
     #[serde(skip)]
     pub proven_ms: Option<i64>,
+    /// How far the hardware clock was ahead of the wall clock, if there was one. The notes store it apart too.
+    #[serde(skip)]
+    pub hardware_lead_ms: Option<i64>,
 }
 
 impl SavedClock {
@@ -90,7 +97,7 @@ impl SavedClock {
     /// Whether sums with these numbers are safe from overflow.
     pub fn is_sane(&self) -> bool {
         let times = [self.uptime_ms, self.wall_ms, self.kept_ms, self.signed.unwrap_or_default().0];
-        times.iter().chain(&self.proven_ms).all(Self::is_sane_ms)
+        times.iter().chain(&self.proven_ms).chain(&self.hardware_lead_ms).all(Self::is_sane_ms)
     }
 
     pub fn is_sane_ms(ms: &i64) -> bool {
@@ -199,11 +206,46 @@ impl Clock {
             self.lone_step = if is_undone { LoneStep::Undone } else { LoneStep::None };
             self.doubted_ms = if is_undone && !now.wall_trusted { (saved.kept_ms - saved.wall_ms).max(0) } else { 0 };
         }
+        if !is_same_boot && passed_ms.is_some() {
+            self.add_missed_time(saved, now);
+        }
         // A wall clock that only resumed must not be taken for one that has been set.
         let lead_ms = (saved.wall_ms - saved.kept_ms).max(0);
         if passed_ms.is_none() && (0..lead_ms + RESUMED_MS).contains(&(self.wall_ms - self.kept_ms)) {
             self.kept_ms = self.wall_ms;
         }
+    }
+
+    /// Adds the time off that the hardware clock counted, and the wall clock did not. The hardware clock may instead
+    /// have been set while the node was stopped, so heartbeats can take that time away again.
+    fn add_missed_time(&mut self, saved: &SavedClock, now: Now) {
+        let Some(counted_ms) = self.counted_by_hardware_ms(saved, now).filter(|_| !now.wall_trusted) else { return };
+        let reached_ms = saved.kept_ms + counted_ms - millis(now.uptime);
+        if (LEAD_JITTER_MS..UNDATED_MS).contains(&(reached_ms - self.own_ms())) {
+            let missed_ms = reached_ms + JITTER_MS - self.kept_ms;
+            self.signed.iter_mut().for_each(|(signed_ms, _)| *signed_ms += missed_ms);
+            self.kept_ms += missed_ms;
+            self.doubted_ms += missed_ms;
+            self.lone_step = LoneStep::Undone;
+        }
+    }
+
+    /// How far the hardware clock has moved since `then`, to within a second.
+    fn counted_by_hardware_ms(&self, then: &SavedClock, now: Now) -> Option<i64> {
+        Some((now.wall_ms + self.hardware_lead_ms()?) - (then.wall_ms + then.hardware_lead_ms?))
+    }
+
+    fn hardware_lead_ms(&self) -> Option<i64> {
+        self.boot.has_hardware_clock.then_some(self.boot.hardware_lead_ms).filter(SavedClock::is_sane_ms)
+    }
+
+    pub fn note_hardware_lead(&mut self, lead_ms: i64) {
+        self.boot.hardware_lead_ms = lead_ms;
+    }
+
+    /// Whether the hardware clock's lead is surely not the same as at an earlier reading.
+    pub fn has_lead_moved_from(&self, earlier_ms: i64) -> bool {
+        self.hardware_lead_ms().is_some_and(|lead_ms| lead_ms.abs_diff(earlier_ms) >= LEAD_JITTER_MS as u64)
     }
 
     /// Reads the wall clock. Returns whether anything changed that is worth saving.
@@ -368,6 +410,7 @@ impl Clock {
         let moved_ms = (self.wall_ms - earlier.wall_ms).abs().max((self.kept_ms - earlier.kept_ms).abs());
         (self.trust(), self.lone_step) != (earlier.trust(), earlier.lone_step)
             || self.is_step_refuted() != earlier.is_step_refuted()
+            || self.has_lead_moved_from(earlier.boot.hardware_lead_ms)
             || moved_ms.max(self.latest_ms() - earlier.latest_ms()) >= JITTER_MS
     }
 
@@ -382,6 +425,7 @@ impl Clock {
             signed: self.signed.map(|(signed_ms, time)| (signed_ms + uptime_ms, time)),
             lone_step: self.lone_step,
             proven_ms: self.proven_ms.map(|proven_ms| proven_ms + uptime_ms),
+            hardware_lead_ms: self.hardware_lead_ms(),
         }
     }
 }

@@ -302,3 +302,37 @@ fn heartbeats_keep_pace_although_a_second_issuer_with_another_clock_signs_betwee
     };
     assert_eq!([0, 20 * SECOND, 0].map(&mut is_fresh), [false, false, true]);
 }
+
+/// Boots after ten hours off, with a wall clock that is this slow and a hardware clock that leads it by this much.
+fn booted(mut world: World, slow_ms: i64, hardware_lead_ms: i64) -> World {
+    world.now.wall_ms -= slow_ms;
+    world.boot.hardware_lead_ms = hardware_lead_ms;
+    after(world, &[Reboot(10 * HOUR)])
+}
+
+#[test]
+fn time_off_that_only_the_hardware_clock_counted_is_kept() {
+    for (lead_before_ms, slow_ms) in [(0, 10 * HOUR), (-2 * HOUR, 2 * HOUR), (-5 * SECOND, 5 * SECOND)] {
+        let mut world = after(World::new(true, 0), &[Hear(0)]);
+        world.clock.note_hardware_lead(lead_before_ms);
+        let mut world = booted(world, slow_ms, lead_before_ms + slow_ms);
+        for happening in [Pass(SECOND), Hear(slow_ms), Restart(HOUR), Reboot(HOUR), Hear(0)] {
+            world.undergo(happening);
+            assert_eq!(world.time_ms(), Some(world.true_ms + JITTER_MS), "{slow_ms} {happening:?}");
+        }
+    }
+}
+
+#[test]
+fn a_hardware_clock_that_was_set_after_the_node_stopped_adds_time_only_until_heartbeats_keep_pace() {
+    for (lag_ms, excess_ms) in [(2 * HOUR, 2 * HOUR + JITTER_MS), (72 * HOUR, 72 * HOUR + JITTER_MS), (20 * YEAR, 0)] {
+        let mut world = after(World::new(true, 0), &[Hear(0)]);
+        world.clock.note_hardware_lead(-lag_ms);
+        let world = booted(world, 0, 0);
+        assert_eq!(world.time_ms(), Some(world.true_ms + excess_ms));
+        for remedy in [&[Hear(0), Pass(60 * SECOND), Hear(0)][..], &[Synchronise]] {
+            let world = after(world, remedy);
+            assert_eq!(world.time_ms(), Some(world.true_ms), "{lag_ms} {remedy:?}");
+        }
+    }
+}

@@ -13,7 +13,7 @@ use crate::{ClassName, Version};
 const LEAST_WINDOW_S: u32 = 300;
 
 /// All that one gateway or roadside unit has counted.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Coverage {
     /// [`Self::FORMAT`].
     pub format: u32,
@@ -25,6 +25,12 @@ pub struct Coverage {
     pub guests: u32,
     /// The recent releases, in the order in which it heard of them.
     pub releases: Vec<ReleaseCoverage>,
+    /// The epoch of its newest root, or 0 from a program that does not say.
+    #[serde(default)]
+    pub epoch: u32,
+    /// The classes that it knows, and of which that root upholds no release. Devices keep what they had of them.
+    #[serde(default)]
+    pub unreleased: Vec<ClassName>,
 }
 
 impl Coverage {
@@ -41,6 +47,9 @@ pub struct ReleaseCoverage {
     pub version: Version,
     /// Whether it was published as urgent.
     pub is_urgent: bool,
+    /// Whether it ends its class.
+    #[serde(default)]
+    pub retires: bool,
     /// The latest urgent version that it includes.
     #[serde(default)]
     pub urgent: Version,
@@ -75,6 +84,7 @@ impl ReleaseCoverage {
             class: release.class.clone(),
             version: release.version,
             is_urgent: release.urgent == release.version,
+            retires: release.retires && release.rollout.is_none(),
             urgent: release.urgent,
             issued_unix_s: release.issued.unix_ms() as u64 / 1_000,
             age_s: 0,

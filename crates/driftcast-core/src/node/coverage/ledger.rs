@@ -11,6 +11,8 @@ use crate::{ClassId, Uptime, Version};
 
 /// This many releases are kept beside each class's newest, and its newest urgent one.
 const MAX_SUPERSEDED: usize = 32;
+/// This many retirements are kept, apart from those.
+const MAX_RETIREMENTS: usize = 64;
 /// A *run* of arrivals ends with a pause this long. One radio can pose as hundreds, so a run of more than [`MAX_RUN`]
 /// counts only as its first, and one more each minute.
 const RUN_PAUSE_US: u64 = 5_000_000;
@@ -64,6 +66,10 @@ impl Entry {
         }
     }
 
+    fn rank(&self) -> (u64, ClassId) {
+        (self.counted.issued_unix_s, self.class)
+    }
+
     fn age_s(&self, now: Uptime) -> u32 {
         (self.heard_us.saturating_add(now.since(self.heard_at)) / 1_000_000).try_into().unwrap_or(u32::MAX)
     }
@@ -113,7 +119,7 @@ impl Ledger {
     pub fn follow(&mut self, catalog: &Catalog, digests: (u32, [u8; 4]), now: Uptime, time_ms: Option<i64>) {
         let Some(serial) = self.digests.add(digests.0, digests.1) else { return };
         for (id, class) in &catalog.classes {
-            let Some(newest) = class.newest.as_ref().filter(|_| class.is_live()) else { continue };
+            let Some(newest) = &class.newest else { continue };
             for release in class.known_releases().find(|it| it.version == newest.urgent).into_iter().chain([newest]) {
                 let last = self.entries.iter_mut().rfind(|entry| entry.class == *id);
                 if last.as_ref().is_none_or(|last| last.counted.version < release.version) {
@@ -122,11 +128,15 @@ impl Ledger {
                 }
             }
         }
+        let is_retirement = |entry: &Entry| entry.counted.retires && entry.serials.1 == u32::MAX;
+        let retirements = self.entries.iter().filter(|entry| is_retirement(entry)).map(Entry::rank);
+        let last_dropped = BTreeSet::from_iter(retirements).into_iter().nth_back(MAX_RETIREMENTS);
         let (mut with_urgent, mut superseded) = (BTreeSet::new(), 0);
         self.entries.reverse();
         self.entries.retain(|entry| {
             let is_newest = (entry.counted.is_urgent && with_urgent.insert(entry.class)) || entry.serials.1 == u32::MAX;
-            let is_kept = is_newest && is_live(catalog, entry.class);
+            let is_kept = (is_newest && is_live(catalog, entry.class))
+                || (is_retirement(entry) && Some(entry.rank()) > last_dropped);
             superseded += usize::from(!is_kept);
             is_kept || superseded <= MAX_SUPERSEDED
         });
@@ -196,12 +206,16 @@ impl Ledger {
             release.guests.extend(entry.guests(now, claims));
             release
         };
+        let is_released = |entry: &&Entry| catalog.classes.get(&entry.class).is_some_and(|it| it.newest.is_some());
+        let unreleased = catalog.classes.values().filter(|class| class.newest.is_none());
         Coverage {
             format: Coverage::FORMAT,
             fleet: catalog.trust.fleet().to_string(),
             counted_s: (now.since(self.began) / 1_000_000) as u32,
             guests: claims.values().sum(),
-            releases: self.entries.iter().filter(|entry| is_live(catalog, entry.class)).map(release).collect(),
+            releases: self.entries.iter().filter(is_released).map(release).collect(),
+            epoch: catalog.trust.epoch(),
+            unreleased: unreleased.map(|class| class.name.clone()).collect(),
         }
     }
 }

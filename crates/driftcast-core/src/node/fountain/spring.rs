@@ -1,6 +1,7 @@
 //! The edition that a node's own beam sends, or that it passes on to one. The issuer's node drafts it, and
 //! any other mints the one that it has solved.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::Collector;
@@ -29,8 +30,8 @@ const URGENT_MS: i64 = 3_600_000;
 
 #[derive(Default)]
 pub struct Spring {
-    /// What the node's slowest beam has room for, if it has a beam.
-    pub own_shape: Option<FountainShape>,
+    /// By symbol size, what the slowest of the node's beams has room for.
+    own_shapes: BTreeMap<u16, FountainShape>,
     /// The same for the peers that have subscribed, and until when they have.
     subscribed: Option<(FountainShape, Uptime)>,
     /// What the node asks of its own peers.
@@ -58,18 +59,30 @@ impl Spring {
         Self { new_series: u32::from_le_bytes(hash::cut(&[&seed.to_le_bytes()])), ..Self::default() }
     }
 
-    /// The node's own beam comes first, since anybody may subscribe.
-    fn shape(&self, now: Uptime) -> Option<FountainShape> {
-        self.own_shape.or(self.subscribed.filter(|(_, until)| now < *until).map(|(shape, _)| shape))
+    /// A beam still counts once it is down, so that the fountain is ready when a satellite's next pass begins.
+    pub fn note_beam(&mut self, shape: FountainShape) {
+        let slowest = self.own_shapes.entry(shape.symbol_size).or_insert(shape);
+        *slowest = shape.min(*slowest);
+    }
+
+    /// The node's own beams come first, since anybody may subscribe. But one that is too fast to want a fountain has no say.
+    fn shape(&self, now: Uptime, catalog: &Catalog) -> Option<FountainShape> {
+        let own = self.own_shapes.values().copied();
+        let crowded = own.clone().filter(|shape| catalog.classes.len() >= shape.least_classes);
+        crowded.reduce(FountainShape::shared_with).or(self.subscribed(now)).or(own.min())
+    }
+
+    fn subscribed(&self, now: Uptime) -> Option<FountainShape> {
+        self.subscribed.filter(|(_, until)| now < *until).map(|(shape, _)| shape)
     }
 
     /// Returns whether that changes the node's editions.
-    pub fn note_subscriber(&mut self, now: Uptime, symbol_size: u16) -> bool {
-        let before = self.shape(now);
+    pub fn note_subscriber(&mut self, now: Uptime, symbol_size: u16, catalog: &Catalog) -> bool {
+        let (before, held) = (self.shape(now, catalog), self.subscribed(now));
         // Only the smallest size renews itself, or honest subscribers would keep a false one alive.
-        let least = FountainShape::subscribed(symbol_size).filter(|shape| before.is_none_or(|before| *shape <= before));
+        let least = FountainShape::subscribed(symbol_size).filter(|shape| held.is_none_or(|held| *shape <= held));
         self.subscribed = least.map(|shape| (shape, now + SUBSCRIPTION_US)).or(self.subscribed);
-        let has_changed = self.shape(now) != before;
+        let has_changed = self.shape(now, catalog) != before;
         if has_changed {
             self.listed.clear();
         }
@@ -94,7 +107,7 @@ impl Spring {
         payloads: &Payloads,
         agenda: &mut Agenda,
     ) {
-        let shape = self.shape(now);
+        let shape = self.shape(now, catalog);
         let wanted = shape.filter(|shape| !catalog.is_issuers && catalog.classes.len() >= shape.least_classes);
         if wanted.is_some() && self.subscription.is_none() {
             agenda.announce_plan();

@@ -26,6 +26,8 @@ pub struct Stage {
 /// How far a bundle has got.
 pub enum Installed {
     Active,
+    /// It is a retirement that [removed nothing](Storage::is_none_yet).
+    NoneYet,
     /// It needs this job next.
     Unfinished(Box<Task>),
     /// Its draft is gone, and it will not become active by this work.
@@ -125,7 +127,8 @@ impl Stage {
 pub fn activate(bundle: VerifiedBundle, storage: &dyn Storage) -> Installed {
     let (release, draft) = (bundle.release(), Draft::Bundle(bundle.release().class.clone()));
     if bundle.is_drafted() || release.retires || !storage.has_check(&release.class) {
-        return storage.activate(&bundle).map_or_else(Installed::Refused, |()| Installed::Active);
+        let done = |()| if storage.is_none_yet(release) { Installed::NoneYet } else { Installed::Active };
+        return storage.activate(&bundle).map_or_else(Installed::Refused, done);
     }
     match storage.draft(&draft, 0, bundle.bytes().clone()) {
         Ok(()) => Installed::Unfinished(Task::Vet(bundle.into_drafted()).into()),

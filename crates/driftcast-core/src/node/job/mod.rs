@@ -4,6 +4,7 @@ mod assemble;
 mod draft;
 pub mod fountain;
 mod install;
+mod off_disk;
 mod payload;
 mod queue;
 mod recipe;
@@ -19,6 +20,7 @@ use bytes::Bytes;
 pub use self::assemble::{Assemble, Assembled, Origin};
 pub use self::draft::WHOLE_BYTES;
 pub use self::install::{Installed, Stage, first_task};
+pub use self::off_disk::OffDisk;
 pub use self::payload::{Fault, Solve, Solved};
 pub use self::queue::{COMPUTE_WORKERS, Queue, Urgency};
 use self::queue::{Load, Memory, SMALL_BYTES};
@@ -81,6 +83,7 @@ pub enum JobKind {
 
 /// Work from [`super::Node::poll_job`], to be run on any thread.
 pub struct Job {
+    pub(super) off_disk: OffDisk,
     task: Task,
     load: Load,
     is_cancelled: Arc<AtomicBool>,
@@ -113,6 +116,7 @@ pub enum Task {
     ReadOut(PayloadSpec),
     SaveTrust(Trust),
     SaveClock(Bytes),
+    SaveCompleteSince(Option<crate::Timestamp>),
     KeepDraw(Draw),
     Solve(Solve),
     Seal(Box<Seal>),
@@ -290,7 +294,11 @@ impl Job {
             Task::Mint { spec, subtree, .. } | Task::MintSolved { spec, subtree, .. } => Some((spec.id, *subtree)),
             _ => None,
         };
-        let Self { task, load, mut attempt, is_cancelled } = self;
+        let Self { task, load, mut attempt, is_cancelled, off_disk } = self;
+        if task.lane() == Lane::Disk {
+            off_disk.vacate(storage);
+        }
+        let storage = &off_disk.over(storage);
         // Any other superseded release is still a step forward, but this one's rollout may have been halted.
         let ended = task.release().filter(|it| it.is_staged() && is_cancelled.load(Ordering::Relaxed));
         let task = ended.filter(|_| matches!(task, Task::Activate(_))).cloned().map_or(task, Task::Discard);
@@ -336,7 +344,7 @@ impl Task {
             }
             Self::Fountain(work) => work.measure(),
             Self::Sync => (JobKind::Write, 0),
-            Self::SaveTrust(_) | Self::KeepDraw(_) => (JobKind::Write, 1024),
+            Self::SaveTrust(_) | Self::KeepDraw(_) | Self::SaveCompleteSince(_) => (JobKind::Write, 1024),
             Self::Remove(_) | Self::Tidy(_) | Self::Discard(_) => (JobKind::Remove, 0),
             Self::ReadOut(spec) => (JobKind::Remove, spec.len),
             Self::Solve(solve) => (JobKind::Solve, solve.work_bytes()),
@@ -423,6 +431,11 @@ impl Task {
             }),
             Self::SaveTrust(trust) => Outcome::TrustSaved(trust.epoch(), storage.save_trust(&trust)),
             Self::KeepDraw(fresh) => Outcome::DrawKept(fresh, storage.keep_draw(fresh)),
+            Self::SaveCompleteSince(date) => {
+                // Without it the device only waits for another fresh statement.
+                let _ = storage.save_complete_since(date);
+                Outcome::Nothing
+            }
             Self::SaveClock(bytes) => {
                 // It is only a spare, and the next start tries again.
                 let _ = storage.save_clock(bytes);

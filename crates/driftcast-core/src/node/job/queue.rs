@@ -131,6 +131,11 @@ impl Queue {
             }
             Task::Sync if self.waiting.iter().any(|earlier| matches!(earlier, Task::Sync)) => return,
             Task::Tidy(_) if self.waiting.iter().any(|earlier| matches!(earlier, Task::Tidy(_))) => return,
+            Task::CheckPayload(spec)
+                if self.waiting.iter().any(|earlier| matches!(earlier, Task::CheckPayload(same) if same == spec)) =>
+            {
+                return;
+            }
             Task::CheckActive(release)
                 if self.waiting.iter().any(|earlier| matches!(earlier, Task::CheckActive(same) if same == release)) =>
             {
@@ -209,7 +214,7 @@ impl Queue {
         let (release, is_recompressing) = (task.release().cloned(), matches!(task, Task::Recompress(_)));
         self.running.push(Running { load, release, is_recompressing, is_cancelled: is_cancelled.clone() });
         self.given += 1;
-        Some(Job { task, load, is_cancelled, attempt: None })
+        Some(Job { task, load, is_cancelled, attempt: None, off_disk: Default::default() })
     }
 
     /// Cancels the ordinary work that holds memory, if urgent work is short of it. Returns whether it is.
@@ -334,7 +339,9 @@ fn priority(task: &Task, urgency: &impl Urgency) -> Priority {
             return Priority::Prerequisite;
         }
         Task::Sync => return Priority::Idle,
-        Task::Write(..) | Task::Append(..) | Task::SaveClock(_) | Task::CheckActive(_) => return Priority::Bulk,
+        Task::Write(..) | Task::Append(..) | Task::SaveClock(_) | Task::SaveCompleteSince(_) | Task::CheckActive(_) => {
+            return Priority::Bulk;
+        }
         _ => match (task.payload(), task.release()) {
             (Some(spec), _) => (urgency.of_payload(spec.id), spec.len),
             (_, release) => release.map_or((false, 0), |release| (urgency.of_release(release), release.len)),

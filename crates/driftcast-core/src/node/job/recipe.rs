@@ -28,6 +28,8 @@ pub struct Recipe {
     pub steps: Pieces,
     /// Whether there is no room for [`Need::scratch_bytes`].
     pub spares_scratch: bool,
+    /// Whether the steps end where the release's log does. If not, no version on the way has a known position.
+    pub is_along_log: bool,
 }
 
 /// What a route takes.
@@ -52,7 +54,7 @@ pub(super) struct Inputs {
 
 impl Recipe {
     pub fn new(start: Start, steps: Pieces) -> Self {
-        Self { start, steps, spares_scratch: false }
+        Self { start, steps, spares_scratch: false, is_along_log: true }
     }
 
     /// The payloads that it reads.

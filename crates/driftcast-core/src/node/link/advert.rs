@@ -14,7 +14,8 @@ const MAX_ROOTS: usize = 4;
 /// An advert without its inventory. `draw` picks which classes are named as lacking.
 pub fn compose(catalog: &Catalog, nonce: [u8; 2], draw: u64) -> Advert {
     let lacks = |(id, class): (&ClassId, &Class)| {
-        let fallback = class.fallback().map_or(Version::NONE, |release| release.version);
+        let fallback = if class.work.needs_shortcut { class.newest.as_ref() } else { class.fallback() };
+        let fallback = fallback.map_or(Version::NONE, |release| release.version);
         let active = class.carried.map_or(class.active_version(), |carried| carried.decision);
         let lacking = Lacking { class: *id, active, fallback };
         class.lacks_urgent(class.newest.as_ref()?.urgent).then_some(lacking)
@@ -31,6 +32,19 @@ pub fn compose(catalog: &Catalog, nonce: [u8; 2], draw: u64) -> Advert {
     let is_current = catalog.classes.values().all(|class| class.targets().next().is_none());
     let (epoch, heartbeat) = (catalog.trust.epoch(), catalog.heartbeat_counter());
     Advert { nonce, digest: catalog.digest, epoch, heartbeat, is_current, lacking, awaited, ..Advert::default() }
+}
+
+/// The classes whose shortcuts the device would take from a neighbour.
+pub fn sought(catalog: &Catalog) -> ClassFilter {
+    let seeking =
+        catalog.classes.iter().filter(|(_, class)| !catalog.is_issuers && class.seeks_shortcut(&catalog.trust));
+    ClassFilter::of(seeking.map(|(id, _)| *id))
+}
+
+/// The shortcuts that the device can give to one who has `sought` them.
+pub fn revocations(catalog: &Catalog, sought: ClassFilter) -> impl Iterator<Item = &Release> {
+    let classes = catalog.classes.iter().filter(move |(id, _)| sought.has(**id));
+    classes.filter_map(|(_, class)| class.revocation(&catalog.trust))
 }
 
 /// One number that is equal on devices that know the same root and the same newest releases.
@@ -169,14 +183,17 @@ pub fn lacked<'a>(view: View<'a>, advert: &Advert, mut answer: impl FnMut(&'a St
         let Some(class) = catalog.classes.get(&lacking.class) else { continue };
         // The asker may reject a stand-in as this device has, so the active release is offered too.
         let stand_in = view.stand_in(class);
-        let other = class.active.as_ref().or(class.history.releases().next().filter(|_| stand_in.is_none()));
+        let is_begun = |it: &&Release| it.payloads().any(|spec| view.holdings.contains_key(&spec.id));
+        let other = class.active.as_ref().or(class.history.releases().find(is_begun).filter(|_| stand_in.is_none()));
+        // No in-between release is as high as the newest, so an asker that names that one has no use for it.
+        let shortcut = class.shortcut().filter(|_| lacking.fallback >= class.newest_version());
         let is_lacked = |held: &&Release| {
             catalog.trust.upholds(held)
                 && version_on_air(held) < class.newest_version()
                 && held.urgent > lacking.active
                 && version_on_air(held) != lacking.fallback
         };
-        stand_in.into_iter().chain(other).filter(is_lacked).for_each(|held| answer(held.statement()));
+        stand_in.into_iter().chain(other).chain(shortcut).filter(is_lacked).for_each(|held| answer(held.statement()));
     }
     if catalog.heartbeat_counter() > advert.heartbeat {
         catalog.heartbeats().for_each(answer);

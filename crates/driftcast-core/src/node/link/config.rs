@@ -88,6 +88,8 @@ pub struct Allowance {
     pub upkeep_bytes: Option<u64>,
     /// Whether the rest of that should be kept for answering a neighbour.
     pub is_upkeep_scarce: bool,
+    /// Whether a restart would forget what is spent now.
+    pub is_unsaved: bool,
     /// The part of `urgent_bytes` that old urgent versions may not have.
     pub share: Share,
     /// The part of `urgent_bytes` that is kept for payloads which they can finish. It includes the share.
@@ -145,6 +147,7 @@ impl Allowance {
         urgent_bytes: u64::MAX,
         upkeep_bytes: None,
         is_upkeep_scarce: false,
+        is_unsaved: false,
         share: Share::NONE,
         kept_bytes: 0,
         long_bytes: u64::MAX,

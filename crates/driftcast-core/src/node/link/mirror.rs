@@ -16,8 +16,10 @@ use crate::payload::PayloadId;
 
 /// What a link knows of its mirror, and what it may spend.
 pub struct MirrorState<'a> {
-    /// How often each payload has failed to come, or `None` if the mirror does not give it.
-    pub failures: &'a dyn Fn(PayloadId) -> Option<u32>,
+    /// Whether the mirror seems to lack a payload, so that another route is worth its price.
+    pub is_absent: &'a dyn Fn(PayloadId) -> bool,
+    /// How often a payload has failed to come, or `None` if it may not be asked for now.
+    pub failures: &'a dyn Fn(PayloadId, Traffic) -> Option<u32>,
     /// When its head came.
     pub since: Uptime,
     /// What the link's budget has left.
@@ -40,9 +42,9 @@ pub struct Order {
     pub traffic: Traffic,
 }
 
-/// The best payload that the mirror gives. One that has failed waits for the others.
+/// The best payload that the mirror gives. One that has failed waits for the others that are as urgent.
 pub fn next_order(view: View<'_>, mirror: &MirrorState<'_>, now: Uptime) -> Option<Order> {
-    let is_absent = |id| (mirror.failures)(id).is_none();
+    let is_absent = mirror.is_absent;
     // The cheaper route may be coming over another link, or be about to reach the mirror.
     let has_had_its_chance = |better| {
         let useful_at = view.partial(better).map_or(now, |partial| partial.last_useful_at.max(mirror.since));
@@ -50,7 +52,7 @@ pub fn next_order(view: View<'_>, mirror: &MirrorState<'_>, now: Uptime) -> Opti
     };
     let admission = Admission::new(view, mirror.allowance, mirror.relays_all);
     let orders = needy(view).filter_map(|(wanted, partial)| {
-        let failures = (mirror.failures)(wanted.id)?;
+        let failures = (mirror.failures)(wanted.id, Traffic::of(wanted.urgent))?;
         let is_worth_asking = !partial.is_full
             && admission.judge((wanted, partial)) == Verdict::Symbols
             && wanted.instead_of.is_none_or(has_had_its_chance)
@@ -62,7 +64,7 @@ pub fn next_order(view: View<'_>, mirror: &MirrorState<'_>, now: Uptime) -> Opti
         (is_worth_asking && is_paid).then_some((failures, wanted, partial, paid_bytes))
     });
     let mut orders: Vec<_> = orders.collect();
-    orders.sort_by_key(|(failures, wanted, ..)| (*failures, !wanted.urgent));
+    orders.sort_by_key(|(failures, wanted, ..)| (!wanted.urgent, *failures));
     orders.into_iter().find_map(|(_, wanted, partial, paid_bytes)| {
         let (reader, bytes) = records(partial, paid_bytes.min(mirror.most_bytes), mirror.draw)?;
         Some(Order { reader, bytes, traffic: Traffic::of(wanted.urgent) })

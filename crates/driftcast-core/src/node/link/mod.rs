@@ -15,6 +15,7 @@ mod burst;
 mod config;
 mod fair;
 mod forward;
+mod lacks;
 mod leaves;
 mod mirror;
 mod outbox;

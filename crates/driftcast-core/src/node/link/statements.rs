@@ -313,7 +313,7 @@ impl Statements {
                 let owed = &mut self.owed[place];
                 // One that is left for the next frame stays owed, so that a pressing one can pass it.
                 wire::write_piece(out, true, &owed.statement.pieces()[0]);
-                let must_wait = before > 0 && out.len() > timers.timing.config.mtu;
+                let must_wait = before > 0 && !wire::fits(out, timers.timing.config.mtu);
                 out.truncate(before);
                 if must_wait {
                     break;
@@ -330,7 +330,7 @@ impl Statements {
             let sending = &mut self.sending[lane];
             let Some((statement, next)) = sending else { break };
             wire::write_piece(out, *next == 0, &statement.pieces()[*next]);
-            if out.len() > timers.timing.config.mtu {
+            if !wire::fits(out, timers.timing.config.mtu) {
                 out.truncate(before);
                 if before > 0 {
                     break;

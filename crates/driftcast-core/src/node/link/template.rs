@@ -6,17 +6,16 @@ use super::view::needy;
 use super::{LinkConfig, OnAir, Traffic, View, advert};
 use crate::node::coverage::Digests;
 use crate::statement::Statement;
-use crate::wire::{Advert, Part, PeerState, Priority, Request, Synopsis};
+use crate::wire::{Advert, ClassFilter, MAX_PARTS, Part, PeerState, Priority, Request, Synopsis};
 use crate::{Bytes, Version};
-
-/// No report or frame of statements has more parts.
-const MAX_PARTS: usize = 24;
 
 /// A copy of what a node's reports say, from [`Node::template`](crate::node::Node::template).
 #[derive(Clone, Default)]
 pub struct Template {
     advert: Advert,
     synopsis: Synopsis,
+    /// The classes whose shortcuts a link could give.
+    shortcuts: ClassFilter,
     /// The pieces of the statements that a peer with two gateways passes from one to the other.
     pieces: BTreeSet<Bytes>,
     /// The issuer's newest heartbeat, if there is one, and then each delegate's.
@@ -66,6 +65,7 @@ impl Template {
         Self {
             advert: advert::compose(catalog, [0; 2], 0),
             synopsis: advert::synopsis(catalog),
+            shortcuts: ClassFilter::of(advert::revocations(catalog, ClassFilter::ALL).map(|it| it.class.id())),
             pieces: statements.flat_map(Statement::pieces).cloned().collect(),
             heartbeats: catalog.heartbeats().cloned().collect(),
             is_curious: is_curious || needy(view).next().is_some() || catalog.twin_root.is_some(),
@@ -129,7 +129,8 @@ impl Template {
         let lacks_urgent = disagrees
             || !advert.lacking.is_empty()
             || requests.iter().any(|request| request.priority == Priority::Urgent);
-        let awaits = theirs.holds_back || theirs.awaits_heartbeat || advert.awaited.is_some() || !requests.is_empty();
+        let asks = advert.awaited.is_some() || advert.sought.0 & self.shortcuts.0 != 0 || !requests.is_empty();
+        let awaits = theirs.holds_back || theirs.awaits_heartbeat || asks;
         let knows_all = digest == self.digest() && advert.heartbeat <= self.advert.heartbeat && !disagrees && !awaits;
         PeerReport {
             state,

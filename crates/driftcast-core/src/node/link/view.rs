@@ -65,6 +65,11 @@ impl<'a> View<'a> {
         page.newest.iter().rev().fold(0, |bits, entry| bits << 1 | u64::from(self.setbacks.is_rejected(entry)))
     }
 
+    /// Whether only an advert can draw some revocation, since the device has nothing to request that would bring it.
+    pub fn needs_shortcut(&self) -> bool {
+        self.catalog.classes.values().any(|class| class.work.needs_shortcut)
+    }
+
     /// The payload that a request names.
     pub fn tagged(&self, tag: [u8; 4]) -> Option<&'a Holding> {
         self.holdings.range(tagged(&tag)).next().map(|(_, holding)| holding)
@@ -124,10 +129,8 @@ impl<'a> View<'a> {
 
     /// The releases that may bring an urgent version. A staged one is never needed for that, so it spends no reserve.
     fn releases(&self) -> impl Iterator<Item = &'a Release> {
-        let classes = self.catalog.classes.values();
-        classes
-            .flat_map(|class| class.releases().chain(class.shortcut()).chain(self.stand_in(class)))
-            .filter(|it| !it.is_staged())
+        let Self { catalog, holdings, .. } = *self;
+        catalog.classes.values().flat_map(|class| class.offered(&catalog.trust, holdings)).filter(|it| !it.is_staged())
     }
 
     /// Whether a signed release says that the payload leads to an urgent version.

@@ -3,7 +3,8 @@
 //! The plan is a pure function of [`Inputs`]. It is worked out afresh after every change, so no event has to undo
 //! another. Room is given out in this order:
 //!
-//! 1. The cheapest way to each release that the device will activate, urgent ones first.
+//! 1. The cheapest way to each release that the device will activate, urgent ones first. Routine ones leave the
+//!    [ways back](WaysBack) from the staged releases that it runs.
 //! 2. The other ways to those releases, or *detours*, which are asked for only if nobody gives the cheapest.
 //! 3. The ways to the staged releases that it will activate later, and back from those that it runs.
 //! 4. The current releases' other payloads, which the device holds for its neighbours. Staged releases come last.
@@ -17,13 +18,14 @@ pub mod routes;
 mod setbacks;
 mod staged;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use self::bids::{Bid, Outlook};
 use self::room::{Room, Service};
 pub use self::room::{Wanted, remaking};
 use self::routes::Route;
 pub use self::setbacks::{Setbacks, UNREADABLE_LIMIT_US};
+use self::staged::WaysBack;
 pub use self::staged::way_back_shortfall;
 use super::Config;
 use super::carried::BRIEF_BYTES;
@@ -48,6 +50,8 @@ pub struct Inputs<'a> {
     pub setbacks: &'a Setbacks,
     /// The payloads of a parcel that is being imported.
     pub offered: &'a [Candidate],
+    /// The last plan's [`Plan::off_disk`].
+    pub off_disk: &'a BTreeSet<PayloadId>,
     /// What the driver would like for files of its own.
     pub asked_bytes: u64,
     pub now: Uptime,
@@ -63,6 +67,8 @@ pub struct Plan {
     pub short_of_memory: BTreeMap<ClassId, u64>,
     /// The payloads that are whole or have room to become so.
     pub admitted: BTreeMap<PayloadId, (PayloadSpec, ClassId)>,
+    /// The admitted payloads that are kept in memory, and take no room.
+    pub off_disk: BTreeSet<PayloadId>,
     /// Partial payloads that stay as they are, with the room that each takes.
     pub frozen: BTreeMap<PayloadId, u64>,
     /// Payloads that are asked for although they have no room until a symbol comes.
@@ -141,7 +147,8 @@ impl Inputs<'_> {
             classes.values().flat_map(Class::known_releases).flat_map(|release| release.statement().pieces());
         let statement_bytes: usize = statements.map(|piece| 2 * piece.len()).sum();
         let used_bytes = fixed_bytes(self.catalog) + statement_bytes as u64;
-        let empty = Room::new(&libraries, self.setbacks, self.config, used_bytes);
+        let mut empty = Room::new(&libraries, self.setbacks, self.config, used_bytes);
+        empty.ways_back = WaysBack::of(self.catalog, self.config, self.off_disk);
 
         let (bids, short_of_memory) = self.bids(&libraries);
         let (early, bids): (Vec<_>, Vec<_>) = bids.into_iter().partition(|bid| bid.is_early);
@@ -175,8 +182,9 @@ impl Inputs<'_> {
         if is_contested || !room.roomless.is_empty() {
             room.wanted.sort_by_key(|wanted| (wanted.instead_of.is_some(), !wanted.urgent));
         }
+        let is_under_way = chosen.iter().any(|bid| bid.outlook == Outlook::Live || bid.guarded_until.is_some());
         for (id, class) in classes {
-            let admitted = room.admit_early(&Vec::from_iter(early.iter().filter(|bid| bid.id == *id)));
+            let admitted = room.admit_early(&Vec::from_iter(early.iter().filter(|bid| bid.id == *id)), is_under_way);
             let shortfall = class.scheduled().and(class.work.way_back).or(admitted.err().map(Shortfall::Room));
             match shortfall.filter(|_| class.next_version() > class.newest_version()) {
                 Some(Shortfall::Room(bytes)) => _ = plan.short.insert(*id, bytes),
@@ -190,8 +198,8 @@ impl Inputs<'_> {
         self.admit_former(&mut room);
         plan.chosen = chosen.iter().map(|bid| (bid.id, bid.route.clone())).collect();
         let planned_bytes = room.planned_bytes();
-        let Room { admitted, frozen, roomless, watched, wanted, .. } = room;
-        Plan { planned_bytes, admitted, frozen, roomless, watched, wanted, ..plan }
+        let Room { admitted, off_disk, frozen, roomless, watched, wanted, .. } = room;
+        Plan { planned_bytes, admitted, off_disk, frozen, roomless, watched, wanted, ..plan }
     }
 
     /// Gives what the device does not need for itself to its neighbours.
@@ -242,5 +250,8 @@ impl Inputs<'_> {
         }
         former.sort_by_key(|(depth, _, class, _)| (!class.takes, *depth));
         former.into_iter().for_each(|(_, id, class, spec)| room.admit_former(id, class, spec));
+        for (id, class) in self.catalog.classes.iter().filter(|(_, class)| class.takes || self.relays) {
+            class.revocation(&self.catalog.trust).into_iter().for_each(|it| room.admit_shortcut(*id, class, it));
+        }
     }
 }

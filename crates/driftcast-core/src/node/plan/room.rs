@@ -1,10 +1,12 @@
 //! Decides which payloads get the room under the storage cap, and which of them to ask for.
 
-use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::bids::Bid;
 use super::routes::{self, Route};
 use super::setbacks::Setbacks;
+use super::staged::WaysBack;
 use crate::node::Config;
 use crate::node::class::{Class, ends_class};
 use crate::node::job::{Origin, Recipe, WHOLE_BYTES};
@@ -56,10 +58,13 @@ impl Service {
 pub struct Room<'a> {
     pub(super) libraries: &'a BTreeMap<ClassId, Library<'a>>,
     pub(super) setbacks: &'a Setbacks,
+    pub(super) ways_back: WaysBack,
     cap_bytes: u64,
-    memory_bytes: u64,
+    pub(super) memory_bytes: u64,
     /// The payloads that are whole or have room to become so.
     pub admitted: BTreeMap<PayloadId, (PayloadSpec, ClassId)>,
+    /// See [`super::Plan::off_disk`].
+    pub off_disk: BTreeSet<PayloadId>,
     /// Partial ones that stay as they are, with the room that each takes.
     pub frozen: BTreeMap<PayloadId, u64>,
     /// See [`super::Plan::roomless`] and [`super::Plan::watched`].
@@ -87,9 +92,11 @@ impl<'a> Room<'a> {
         Self {
             libraries,
             setbacks,
+            ways_back: WaysBack::default(),
             cap_bytes,
             memory_bytes,
             admitted,
+            off_disk: BTreeSet::new(),
             frozen,
             roomless,
             watched,
@@ -112,8 +119,8 @@ impl<'a> Room<'a> {
         fits
     }
 
-    /// Admits the way to a release and asks for it, or says by how many bytes it does not fit.
-    pub fn admit_bid(&mut self, bid: &Bid<'_>) -> Result<(), u64> {
+    /// [`Self::admit_bid`], whatever that leaves of the ways back.
+    pub(super) fn admit_route(&mut self, bid: &Bid<'_>) -> Result<(), u64> {
         let &Bid { id, class, ref route, scratch_bytes, .. } = bid;
         let (library, release) = (&self.libraries[&id], &route.release);
         let mut payloads = route.payloads.clone();
@@ -258,7 +265,7 @@ impl<'a> Room<'a> {
         for (spec, class) in self.admitted.values().filter(|(spec, _)| !self.watched.contains_key(&spec.id)) {
             let library = &self.libraries[class];
             let is_early = !library.is_in_hand(spec) && library.lacked_bytes(spec) > spec.len / 2;
-            let lent_bytes = if is_early { spec.len / 2 } else { 0 };
+            let lent_bytes = if is_early && !self.off_disk.contains(&spec.id) { spec.len / 2 } else { 0 };
             room.watched.insert(spec.id, lent_bytes);
             room.lasting_bytes -= lent_bytes;
         }
@@ -332,6 +339,16 @@ impl<'a> Room<'a> {
         }
     }
 
+    /// Admits the steps of a revocation that routine releases have replaced, as far as no neighbour is needed for them.
+    pub fn admit_shortcut(&mut self, id: ClassId, class: &Class, release: &Release) {
+        for spec in release.payloads().take(release.segments.len().max(1)) {
+            let is_free = self.libraries[&id].is_in_hand(spec) && !self.setbacks.is_barred(spec.id);
+            if is_free && self.admit(id, &[*spec], (0, 0)).is_ok() {
+                self.keep_sources(id, class, release, spec);
+            }
+        }
+    }
+
     /// Keeps a payload of one of a class's former releases, if room is left.
     pub fn admit_former(&mut self, id: ClassId, class: &Class, spec: &PayloadSpec) {
         let library = &self.libraries[&id];
@@ -342,7 +359,8 @@ impl<'a> Room<'a> {
             self.watched.insert(spec.id, u64::MAX);
         }
         // After a rotation, the release that is signed again names the payloads that were being fetched.
-        if library.is_whole(spec) || spec.codec == CODEC_LINEAR || class.newest.is_none() || is_in_between {
+        let awaits_newest = class.newest.iter().all(|newest| newest.lineage.is_superseded);
+        if library.is_whole(spec) || spec.codec == CODEC_LINEAR || awaits_newest || is_in_between {
             self.keep(id, spec);
         }
     }
@@ -388,8 +406,21 @@ impl<'a> Room<'a> {
         Ok(())
     }
 
+    /// Admits a payload to memory, unless it has room on the disk. Returns how much memory all such payloads may take.
+    pub(super) fn admit_off_disk(&mut self, class: ClassId, spec: &PayloadSpec) -> u64 {
+        if let Entry::Vacant(place) = self.admitted.entry(spec.id) {
+            place.insert((*spec, class));
+            self.off_disk.insert(spec.id);
+            self.lasting_bytes -= self.frozen.remove(&spec.id).unwrap_or(0);
+        }
+        self.off_disk.iter().map(|id| &self.admitted[id].0).map(|spec| Journal::room(spec) + spec.len).sum()
+    }
+
     /// Keeps a payload as it is, and says whether there was room.
-    fn keep(&mut self, class: ClassId, spec: &PayloadSpec) -> bool {
+    pub(super) fn keep(&mut self, class: ClassId, spec: &PayloadSpec) -> bool {
+        if self.ways_back.off_disk.contains(&spec.id) {
+            return self.admitted.contains_key(&spec.id);
+        }
         let Some(holding) = self.libraries[&class].holdings.get(&spec.id) else { return false };
         let Some(partial) = holding.partial() else { return self.admit(class, &[*spec], (0, 0)).is_ok() };
         let record_bytes = u64::from(spec.symbol_size) + u64::from(partial.geometry.depth() + 1) * NODE_BYTES as u64;

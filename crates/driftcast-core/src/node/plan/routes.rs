@@ -24,9 +24,10 @@ pub struct Route {
 }
 
 impl Route {
-    /// Whether it waits for a checkpoint, and the release has steps that could lead on from an earlier one.
+    /// Whether it waits for a payload, and the release has steps. Those could lead on from an earlier checkpoint, or
+    /// back to an earlier bundle.
     pub fn could_use_donor(&self) -> bool {
-        !self.is_in_hand && matches!(self.recipe.start, Start::Compressed(_)) && self.release.checkpoint_offset() > 0
+        !self.is_in_hand && self.release.log_len() > 0
     }
 }
 
@@ -38,9 +39,7 @@ pub fn cheapest(class: &Class, release: &Release, holdings: &Holdings) -> Route 
 /// The ways to `release`, cheapest first. There is always one.
 pub fn routes(library: &Library<'_>, class: &Class, release: &Release) -> Vec<Route> {
     let route = |(origin, mut recipe, from): (Origin, Recipe, u64)| {
-        for (offsets, spec) in release.stretches().filter(|(offsets, _)| offsets.end > from) {
-            recipe.steps.push(Piece::Stored(*spec, spec.len - (offsets.end - offsets.start.max(from))..spec.len));
-        }
+        add_steps(&mut recipe, release, from);
         let mut payloads: Vec<_> = Vec::new();
         recipe.sources().for_each(|spec| payloads.extend((!payloads.contains(spec)).then_some(*spec)));
         let transfer_bytes = payloads.iter().map(|spec| library.lacked_bytes(spec)).sum();
@@ -50,6 +49,13 @@ pub fn routes(library: &Library<'_>, class: &Class, release: &Release) -> Vec<Ro
     let mut routes: Vec<_> = starts(library, class, release).map(route).collect();
     routes.sort_by_key(|route| (!route.is_in_hand, route.transfer_bytes, route.recipe.steps.len(), route.origin));
     routes
+}
+
+/// Adds the steps of `release` after the offset `from`.
+fn add_steps(recipe: &mut Recipe, release: &Release, from: u64) {
+    for (offsets, spec) in release.stretches().filter(|(offsets, _)| offsets.end > from) {
+        recipe.steps.push(Piece::Stored(*spec, spec.len - (offsets.end - offsets.start.max(from))..spec.len));
+    }
 }
 
 /// How to make the version of `release`'s checkpoint from what is here, if that can be done.
@@ -104,8 +110,20 @@ fn starts(library: &Library<'_>, class: &Class, release: &Release) -> impl Itera
         let is_at_hand = class.history.is_donor(other) || recipe.sources().all(has_begun);
         is_at_hand.then_some((Origin::FormerCheckpoint, recipe, from))
     });
+    let is_original = |other: &&&Release| other.sha256 == release.sha256 && other.tip() != release.tip();
+    let originals = library.releases.iter().filter(is_original).filter_map(|other| {
+        let mut recipe = Recipe { is_along_log: false, ..bare(checkpoint(library, other)) };
+        let steps: Vec<_> = library::steps(other, other.checkpoint_offset()..other.log_len()).collect();
+        match library.index.find_all(&steps) {
+            Some(held) => recipe.steps = held,
+            None => add_steps(&mut recipe, other, other.checkpoint_offset()),
+        }
+        let is_at_hand = class.history.is_donor(other) || recipe.sources().all(|spec| library.is_in_hand(spec));
+        is_at_hand.then_some((Origin::FormerCheckpoint, recipe, release.log_len()))
+    });
     let is_patchable = !class.work.unpatchable.contains(&release.version);
-    let patched: Vec<_> = waypoint.chain(empty).chain(active).chain(former).filter(|_| is_patchable).collect();
+    let patched: Vec<_> =
+        waypoint.chain(empty).chain(active).chain(former).chain(originals).filter(|_| is_patchable).collect();
     patched.into_iter().chain([own])
 }
 

@@ -1,6 +1,6 @@
 //! What has gone wrong with payloads and bundles on this device, and when each may be tried again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::routes::Route;
 use crate::node::job::{Need, Origin};
@@ -23,6 +23,8 @@ pub struct Setbacks {
     unreadable: BTreeMap<PayloadId, Spell>,
     barred: BTreeMap<PayloadId, Bar>,
     rejections: BTreeMap<(ClassId, Version), Rejection>,
+    /// The classes whose check has changed since their bundle was assembled.
+    pub changed_checks: BTreeSet<ClassName>,
     /// What each way to a release has turned out to need, once its patches were read.
     needs: BTreeMap<(ClassId, Version, Origin), Need>,
     /// The releases whose jobs may have taken more memory than there is, since the program died in them.
@@ -104,8 +106,11 @@ impl Setbacks {
         earlier.is_none()
     }
 
-    pub fn forget_rejections(&mut self) {
-        self.rejections.clear();
+    /// Makes each retry due, as after a first failure. The verdicts stand until new ones replace them.
+    pub fn retry_rejections(&mut self) {
+        for rejection in self.rejections.values_mut() {
+            (rejection.retry_at, rejection.pause_us) = (Uptime(0), FIRST_RECHECK_US / 2);
+        }
     }
 
     pub fn rejection(&self, release: &Release) -> Option<&Rejection> {

@@ -1,5 +1,7 @@
 //! What a node does with the results of the jobs that assemble a bundle and make it active.
 
+use std::collections::BTreeSet;
+
 use super::State;
 use super::work::Blocked;
 use crate::node::Event;
@@ -9,15 +11,21 @@ use crate::node::timers::{RETRY_US, Timer};
 use crate::node::waypoint::Waypoint;
 use crate::statement::Release;
 use crate::storage::StorageError;
-use crate::{Now, Uptime, memory};
+use crate::{ClassName, Now, Uptime, memory};
 
 impl State {
     pub(super) fn class_of(&mut self, release: &Release) -> &mut Class {
         self.catalog.entry(&release.class, &self.config)
     }
 
+    pub fn restart_checks(&mut self, classes: BTreeSet<ClassName>) {
+        self.agenda.jobs.cancel(|release| classes.contains(&release.class));
+        self.setbacks.changed_checks.extend(classes);
+    }
+
     pub(super) fn assembled(&mut self, now: Uptime, job: Assemble, result: Assembled) {
         let (release, lacks_checkpoint) = (&job.release, !self.payloads.is_whole(job.release.checkpoint.payload.id));
+        self.setbacks.changed_checks.remove(&release.class);
         let may_park = self.has_memory_for_waypoint(release);
         let class = self.class_of(release);
         class.work.busy = false;
@@ -64,12 +72,13 @@ impl State {
         held_bytes == 0 || held_bytes + release.len <= memory::for_waypoints(self.config.memory_bytes)
     }
 
-    /// Queues the next job on a bundle, unless its release has been superseded on the way.
+    /// Queues the next job on a bundle, unless its release has been superseded or its check has changed on the way.
     fn go_on(&mut self, release: &Release, task: Task) {
+        let has_same_check = !self.setbacks.changed_checks.contains(&release.class);
         let class = self.class_of(release);
         class.work.busy = true;
         let is_target = class.targets().any(|target| target == release);
-        self.agenda.jobs.resume(if is_target { task } else { Task::Discard(release.clone()) });
+        self.agenda.jobs.resume(if is_target && has_same_check { task } else { Task::Discard(release.clone()) });
     }
 
     fn refused(&mut self, now: Uptime, release: &Release, error: &StorageError) {
@@ -92,7 +101,8 @@ impl State {
         match result {
             Installed::Unfinished(task) => self.go_on(&release, *task),
             Installed::Discarded => {}
-            Installed::Active => self.activated(now, release),
+            Installed::Active => self.activated(now, release, true),
+            Installed::NoneYet => self.activated(now, release, false),
             Installed::Rejected(reason) => {
                 let message = format!("{} version {} is rejected: {reason}", release.class, release.version);
                 if self.setbacks.reject(uptime, &release, reason) {
@@ -112,12 +122,17 @@ impl State {
         }
     }
 
-    fn activated(&mut self, now: Now, release: Release) {
+    /// `is_news` says whether the device's programs are told.
+    fn activated(&mut self, now: Now, release: Release, is_news: bool) {
         self.class_of(&release).activated(release.clone());
         self.agenda.counters.activations += 1;
         self.files.stored(now.uptime, &mut self.agenda);
         self.files.save_put_off_notes(now.uptime, &self.catalog, &self.clock, &mut self.agenda);
-        self.report_active(&release);
+        if is_news {
+            self.report_active(&release)
+        } else {
+            self.catalog.refresh()
+        }
         // The class may have been dropped while the job ran.
         self.drop_untaken();
         self.replan(now);

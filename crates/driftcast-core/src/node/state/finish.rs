@@ -55,7 +55,7 @@ impl State {
         match outcome {
             Outcome::Nothing | Outcome::Synced(Ok(false)) => {}
             Outcome::Fountain(product) => self.take_from_fountain(now, *product),
-            Outcome::Written(key, Err(StorageError::NoRoom(_))) if self.make_room_for_witness(uptime, &key) => {}
+            Outcome::Written(key, Err(StorageError::NoRoom(_))) if self.make_room_to_remember(uptime, &key) => {}
             Outcome::Written(key, result) => {
                 if key == Key::Fountain && result.is_err() {
                     self.collector.note_unsaved(uptime);

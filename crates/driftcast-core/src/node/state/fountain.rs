@@ -10,14 +10,13 @@ use crate::payload::Branch;
 use crate::{Now, Uptime};
 
 impl State {
-    /// The fountain suits the slowest beam that the node has had, so that it is ready when a satellite's next pass begins.
     pub fn note_beam(&mut self, now: Uptime, shape: FountainShape) {
-        self.spring.own_shape = self.spring.own_shape.into_iter().chain([shape]).min();
+        self.spring.note_beam(shape);
         self.tend_fountain(now, false);
     }
 
     pub fn hear_subscription(&mut self, now: Uptime, symbol_size: u16) {
-        if self.spring.note_subscriber(now, symbol_size) {
+        if self.spring.note_subscriber(now, symbol_size, &self.catalog) {
             self.tend_fountain(now, false);
         }
     }

@@ -1,6 +1,8 @@
 //! Rates each class's in-between releases. What is in hand beats what was only heard of, whether a link, a parcel or the
 //! store brought it.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use super::State;
 use crate::node::class::{Class, Prospect, STUCK_US};
 use crate::node::library::Library;
@@ -9,7 +11,24 @@ use crate::statement::Release;
 use crate::{ClassId, Uptime};
 
 impl State {
+    /// Rating a release and planning look through all offers for each payload, so a parcel's junk must go first.
+    fn drop_unnamed_offers(&mut self) {
+        if self.offered.is_empty() {
+            return;
+        }
+        let (mut by_len, mut seen) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
+        for spec in self.catalog.classes.values().flat_map(|class| class.known_releases()).flat_map(|it| it.payloads())
+        {
+            by_len.entry(spec.len).or_default().push(spec);
+        }
+        self.offered.retain(|offer| {
+            let mut specs = by_len.get(&offer.bytes.len()).into_iter().flatten();
+            seen.insert(offer.sha256) && specs.any(|spec| spec.matches(&offer.sha256))
+        });
+    }
+
     pub(super) fn sort_in_between(&mut self, now: Uptime) {
+        self.drop_unnamed_offers();
         self.catalog.classes.values_mut().for_each(|class| class.note_carried(&self.payloads.holdings));
         let rated: Vec<_> = self.catalog.classes.values().map(|class| self.rate_candidates(class, now)).collect();
         self.catalog.classes.values_mut().zip(rated).for_each(|(class, rated)| class.sort_in_between(rated, now));

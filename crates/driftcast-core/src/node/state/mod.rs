@@ -28,14 +28,14 @@ use super::coverage::Ledger;
 use super::files::Files;
 use super::fountain::{Collector, Spring};
 use super::holding::{Holding, PayloadState};
-use super::job::{Task, VainWrites};
+use super::job::{OffDisk, Task, VainWrites};
 use super::link::{Effects, View};
 use super::mints::Mints;
 use super::notes::Notes;
 use super::payloads::Payloads;
 use super::plan::{Setbacks, Wanted};
 use super::timers::Timer;
-use super::{Profile, status, witnesses};
+use super::{Profile, heard_file, status, witnesses};
 use crate::parcel::{Candidate, OpenParcel};
 use crate::storage::{Cached, Recovered};
 use crate::{Now, Uptime};
@@ -61,6 +61,7 @@ pub struct State {
     /// The payloads of imported parcels that have had no room yet. They wait while other work may free some.
     offered: Vec<Candidate>,
     sheltered: Sheltered,
+    off_disk: OffDisk,
     /// The payloads that the last plan asks for, best first.
     wanted: Vec<Wanted>,
     /// The most that the last plan can have on disk.
@@ -86,6 +87,7 @@ impl State {
             journals,
             has_more,
             notes,
+            heard,
             fountain,
             spare_clock,
             boot,
@@ -96,7 +98,9 @@ impl State {
             [notes, spare_clock].map(|it| it.and_then(|bytes| Notes::from_bytes(&bytes)).unwrap_or_default());
         let spare_of_this_boot =
             spare.clock.filter(|saved| saved.boot == boot.id).map(|saved| Clock::new(Some(saved), boot, now));
-        let files = Files::restore(&releases, trust.epoch(), spare_of_this_boot);
+        let heard = heard.unwrap_or_default();
+        let mut files = Files::restore(&releases, trust.epoch(), spare_of_this_boot, heard.clone());
+        files.saved_lead_ms = boot.hardware_lead_ms;
         let mut catalog = Catalog::restore(&config, trust, floor, active, releases, now.uptime);
         let mut clock = match spare.clock.into_iter().chain(notes.clock).reduce(SavedClock::later) {
             None if has_run => Clock::forgotten(boot, now),
@@ -106,9 +110,14 @@ impl State {
             [notes.clock, spare.clock].iter().any(|saved| saved.is_none_or(|saved| saved.boot != boot.id))
                 && clock.is_lost_at_boot();
         let earliest = notes.earliest();
+        heard_file::remind(&heard, &mut catalog);
         notes.remind(&mut catalog, &clock, now.uptime);
         witnesses::resume(earliest, &catalog, &mut clock, now);
         catalog.tell_dates(&mut clock, now.uptime);
+        files.complete_since = catalog.complete_since();
+        if files.complete_since.is_some() {
+            catalog.vouch(&clock);
+        }
         catalog.note_awaited(&clock);
         let mut agenda = Agenda::new(config.memory_bytes);
         agenda.timers.set(Timer::Scrub, now.uptime + SCRUB_US);
@@ -133,6 +142,7 @@ impl State {
             upkeep,
             offered,
             sheltered: Sheltered::default(),
+            off_disk: OffDisk::default(),
             wanted,
             planned_bytes,
             asked_room: BTreeMap::new(),
@@ -151,6 +161,10 @@ impl State {
         state.replan(now);
         state.keep_up();
         state
+    }
+
+    pub fn wanted(&self) -> &[Wanted] {
+        &self.wanted
     }
 
     pub fn for_links(&mut self) -> (View<'_>, Effects<'_>) {
@@ -203,6 +217,9 @@ impl State {
                 // The next boot is judged against the last time that was saved.
                 clock_changed |= self.clock.is_lost_at_boot();
             }
+            if self.agenda.timers.take_due(Timer::Countdown, now.uptime) {
+                self.files.put_off_notes(now.uptime, &mut self.agenda);
+            }
             self.fire_timers(now.uptime);
         }
         self.tend_fountain(now.uptime, false);
@@ -213,6 +230,7 @@ impl State {
         if clock_changed || (has_new_heartbeat && self.files.notes_due_at <= now.uptime) {
             self.save_notes(now.uptime);
         }
+        self.save_news(now.uptime);
         // Either may be what a device without its floor was waiting for.
         if (clock_changed || has_new_heartbeat) && !self.catalog.enrolled {
             self.catalog.vouch(&self.clock);
@@ -231,7 +249,7 @@ impl State {
     pub fn observe_hardware_lead(&mut self, now: Now, lead_ms: i64) {
         self.clock.note_hardware_lead(lead_ms);
         self.wake(now);
-        if witnesses::has_schedule(&self.catalog) {
+        if self.clock.has_lead_moved_from(self.files.saved_lead_ms) {
             self.save_notes(now.uptime);
         }
     }
@@ -288,6 +306,18 @@ impl State {
         }
         self.files.retry_saves(now, &self.catalog, &self.clock, &mut self.agenda);
         self.agenda.plan_is_stale = true;
+    }
+
+    /// Saves the notes if they lack something that the device must not forget. A revocation that is on its way goes first.
+    fn save_news(&mut self, now: Uptime) {
+        // A heartbeat is saved with the time at which it came, which the next wake works out.
+        if self.agenda.has_new_heartbeat || !self.files.has_news() {
+            return;
+        }
+        match self.catalog.classes.values().any(|class| self.seeks_revocation(class)) {
+            true => self.files.put_off_notes(now, &mut self.agenda),
+            false => self.files.save_notes_early(now, &self.catalog, &self.clock, &mut self.agenda),
+        }
     }
 
     fn save_notes(&mut self, now: Uptime) {

@@ -10,6 +10,7 @@ use crate::node::plan::routes::Route;
 use crate::node::plan::{self, Inputs, Plan};
 use crate::node::timers::Timer;
 use crate::node::waypoint::Waypoint;
+use crate::parcel::ParcelPayload;
 use crate::payload::PayloadSpec;
 use crate::statement::Release;
 use crate::{ClassId, Now, Uptime};
@@ -28,12 +29,22 @@ impl State {
         self.judge_rollouts(now.uptime);
         self.sort_in_between(now.uptime);
         self.forget_superseded(now.uptime);
-        self.readmit_active_payloads();
+        self.readmit_payloads();
         self.offer_sheltered();
         let Self { config, catalog, payloads, setbacks, offered, .. } = &*self;
         let (holdings, asked_bytes) = (&payloads.holdings, self.asked_room.values().sum());
         let relays = !self.is_on_battery;
-        let plan = Inputs { config, relays, catalog, holdings, setbacks, offered, asked_bytes, now: now.uptime }.plan();
+        let off_disk = &self.off_disk.ids();
+        let plan =
+            Inputs { config, relays, catalog, holdings, setbacks, offered, off_disk, asked_bytes, now: now.uptime }
+                .plan();
+        // The plan may have taken such a payload to be on the disk.
+        if let Some(&id) = off_disk.difference(&plan.off_disk).next() {
+            self.offered.extend(self.off_disk.remove(id).map(|bytes| ParcelPayload { bytes, merkle_cap: None }.into()));
+            self.payloads.remove(id, &mut self.agenda);
+            return self.replan(now);
+        }
+        plan.off_disk.iter().for_each(|id| self.off_disk.add(*id));
         self.lent_room = if plan.has_lent_room { self.asked_room.clone() } else { BTreeMap::new() };
         let Plan { mut chosen, short, short_of_memory, admitted, frozen, roomless, wanted, planned_bytes, .. } = plan;
         self.payloads.watched = plan.watched;
@@ -44,6 +55,9 @@ impl State {
         }
         (self.wanted, self.planned_bytes) = (wanted, planned_bytes);
         self.report_shortages(&short, &short_of_memory);
+        for class in self.catalog.classes.values_mut() {
+            class.review_need(|release| self.setbacks.rejection(release).is_some());
+        }
         let is_empty =
             |id| self.payloads.partial(id).is_some_and(|it| it.touched == 0 && it.stage == Stage::Collecting);
         let stays =
@@ -54,6 +68,9 @@ impl State {
             self.payloads.remove(id, &mut self.agenda);
         }
         self.files.save_releases(now.uptime, &self.catalog, &mut self.agenda);
+        self.save_news(now.uptime);
+        self.files.remove_spent_records(&self.catalog, &mut self.agenda);
+        self.files.save_complete_since(&self.catalog, &mut self.agenda);
         self.keep_draw_if_needed();
         let partial: Vec<_> = admitted.into_values().filter(|(spec, _)| !self.payloads.is_whole(spec.id)).collect();
         partial.iter().for_each(|(spec, class)| self.pursue(now, spec, *class));
@@ -158,7 +175,8 @@ impl State {
         }
         // A job that paused would only be run again if the plan cannot resume from its waypoint, or has not done so.
         let is_passed_over = |at: &Waypoint| origin != Origin::Waypoint && release.offset_of(at.position).is_some();
-        let may_pause = !class.work.unpatchable.contains(&release.version)
+        let may_pause = recipe.is_along_log
+            && !class.work.unpatchable.contains(&release.version)
             && !class.work.waypoint.as_ref().is_some_and(is_passed_over)
             && self.has_memory_for_waypoint(&release);
         let is_there = class.work.waypoint.as_ref().is_some_and(|at| at.position == release.checkpoint.position);

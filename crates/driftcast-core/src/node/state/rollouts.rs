@@ -5,9 +5,13 @@ use std::collections::BTreeSet;
 use super::State;
 use crate::Uptime;
 use crate::node::class::Circumstances;
+use crate::node::clock::ClockTrust;
 use crate::node::plan::way_back_shortfall;
 use crate::node::timers::Timer;
 use crate::statement::GroupName;
+
+/// How often the time is saved while a schedule waits, if nothing else would bring it back after a power cut.
+const COUNTDOWN_US: u64 = 20_000_000;
 
 impl State {
     pub fn join_groups(&mut self, groups: BTreeSet<GroupName>) {
@@ -25,19 +29,24 @@ impl State {
         let Self { config, clock, catalog, payloads, setbacks, agenda, .. } = self;
         let mut has_changed = false;
         agenda.timers.set(Timer::Rollout, None);
-        for (id, class) in &mut catalog.classes {
+        for class in catalog.classes.values_mut() {
             let (staged, before) = (class.staged(), class.standing());
             let given = Circumstances {
                 config,
                 clock,
                 now,
-                announced: staged.and(catalog.heartbeat.as_ref()).and_then(|heartbeat| heartbeat.version_of(*id)),
                 has_floor: catalog.enrolled || class.has_sure_floor(),
+                delegates_time: staged.and_then(|staged| catalog.delegates.signers_time(staged, &catalog.trust)),
                 is_rejected: staged.is_some_and(|staged| setbacks.rejection(staged).is_some()),
                 progress_at: payloads.last_progress(staged.into_iter().flat_map(|it| it.payloads()), Uptime(0)),
             };
             agenda.timers.set_by(Timer::Rollout, class.judge_rollout(&given));
             has_changed |= class.standing() != before;
+        }
+        if clock.is_lost_at_boot() && clock.trust() != ClockTrust::Synchronised {
+            let mut dates = catalog.classes.values().filter_map(|class| class.scheduled()?.rollout_terms()?.not_before);
+            let is_counting = dates.any(|date| clock.reaches_at(date, now) > Some(now));
+            agenda.timers.set_by(Timer::Countdown, is_counting.then(|| now + COUNTDOWN_US));
         }
         if has_changed && !catalog.enrolled {
             catalog.vouch(clock);

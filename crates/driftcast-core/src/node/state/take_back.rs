@@ -4,6 +4,7 @@ use super::State;
 use super::work::Urgent;
 use crate::Uptime;
 use crate::node::class::Class;
+use crate::node::heard_file;
 use crate::node::notes::Notes;
 use crate::node::timers::{RETRY_US, Timer};
 use crate::storage::Cached;
@@ -21,8 +22,9 @@ impl State {
             self.catalog.recall(&self.config, undisputed, self.clock.started());
             self.catalog.vouch(&self.clock);
         }
-        for notes in cached.notes.iter().filter_map(|bytes| Notes::from_bytes(bytes)) {
-            notes.remind(&mut self.catalog, &self.clock, now);
+        for bytes in &cached.notes {
+            heard_file::remind(bytes, &mut self.catalog);
+            Notes::from_bytes(bytes).unwrap_or_default().remind(&mut self.catalog, &self.clock, now);
             self.catalog.vouch(&self.clock);
             self.files.save_notes_early(now, &self.catalog, &self.clock, &mut self.agenda);
             self.agenda.plan_is_stale = true;

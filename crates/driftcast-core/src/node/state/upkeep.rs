@@ -51,6 +51,8 @@ impl State {
         for class in self.catalog.classes.values_mut().filter(|class| !class.takes) {
             let is_unread = class.work.unread_since.take().is_some();
             if class.active.take().is_some_and(|active| !active.retires) || is_unread {
+                class.settle_heard();
+                self.files.note_news();
                 self.upkeep.is_untidy = true;
                 self.upkeep.events.push(Event::Retired { class: class.name.clone() });
             }
@@ -58,7 +60,7 @@ impl State {
     }
 
     pub fn check_again(&mut self) {
-        self.setbacks.forget_rejections();
+        self.setbacks.retry_rejections();
         self.agenda.plan_is_stale = true;
     }
 
@@ -112,6 +114,7 @@ impl State {
             Ok(false) => {}
             Ok(true) => {
                 self.files.forget_releases();
+                self.files.forget_heard();
                 self.agenda.plan_is_stale = true;
                 self.save_notes(now);
                 self.check_payloads();
@@ -130,7 +133,7 @@ impl State {
         self.catalog.enrolled |= floor.enrolled;
         for bound in bounds {
             let class = self.catalog.entry(&bound.class, &self.config);
-            let passed = class.shown().or(class.active.as_ref()).filter(|held| !held.may_follow(&bound)).cloned();
+            let passed = class.shown().or(class.active.as_ref()).filter(|held| !held.follows(&bound)).cloned();
             class.floor = class.floor.max(floor.versions.get(&bound.class).copied());
             if !class.bounds.contains(&bound) {
                 class.bounds.push(bound);

@@ -39,6 +39,8 @@ pub enum Blocked<'a> {
     Bundle(&'a Release),
     /// The roots, or a release that shows a revocation to be missing.
     Statement,
+    /// Another small file without which a restart would call an outdated bundle current.
+    News,
 }
 
 impl State {
@@ -46,6 +48,7 @@ impl State {
         let mut job = self.agenda.jobs.pop(&Urgent { catalog: &self.catalog, wanted: &self.wanted })?;
         job.supply_solved_block(|id, block| self.payloads.partial(id)?.solved(block).cloned());
         job.supply_shown_classes(|| self.shown_classes());
+        job.off_disk = self.off_disk.clone();
         self.vain_writes.warn(&mut job);
         Some(job)
     }
@@ -69,9 +72,9 @@ impl State {
         class.targets().any(|target| class.lacks_urgent(target.urgent) && !is_stuck(target))
     }
 
-    /// Neighbours are told that the device can give an active release, so a payload of one that made way comes
+    /// Neighbours count on the device for each release that it runs or carries, so a payload that made way comes
     /// back as soon as that work is done. A release that is rejected, or of which nothing has come, is no such work.
-    pub(super) fn readmit_active_payloads(&mut self) {
+    pub(super) fn readmit_payloads(&mut self) {
         if !self.setbacks.has_bars() {
             return;
         }
@@ -86,8 +89,14 @@ impl State {
         };
         if !classes().any(is_pressed) {
             let is_routine_work_left = classes().any(|class| class.targets().any(|target| is_work(class, target)));
-            for active in classes().filter_map(|class| class.active.as_ref()) {
-                active.payloads().for_each(|spec| self.setbacks.lift_bar(spec.id, is_routine_work_left));
+            for class in classes() {
+                // What is fetched early comes back by itself. Two of those that borrowed room would evict each other.
+                let early = class.fetched_early().map(|early| routes::cheapest(class, early, &self.payloads.holdings));
+                let is_early = |spec: &PayloadSpec| early.as_ref().is_some_and(|route| route.payloads.contains(spec));
+                let carried = class.releases().flat_map(|it| it.payloads()).filter(|spec| !is_early(spec));
+                for spec in carried.chain(class.active.iter().flat_map(|it| it.payloads())) {
+                    self.setbacks.lift_bar(spec.id, is_routine_work_left);
+                }
             }
         }
     }
@@ -103,14 +112,23 @@ impl State {
         self.payloads.flush_journals(now, even_if_early, &urgency, &mut self.agenda);
     }
 
-    /// Makes room and writes `key` again, if a restart would otherwise forget that an active bundle is revoked. Says
+    /// Makes room and writes `key` again, if a restart would otherwise forget that an active bundle is outdated. Says
     /// whether it did.
-    pub(super) fn make_room_for_witness(&mut self, now: Uptime, key: &Key) -> bool {
-        let in_force = self.catalog.classes.values().filter(|class| class.shown().is_some());
-        let witness = in_force.flat_map(|class| class.revocations.witnesses()).find(|it| Key::of_release(it) == *key);
-        let Some(witness) = witness.cloned().filter(|_| self.make_room(now, Blocked::Statement)) else { return false };
-        self.agenda.queue(Task::Write(key.clone(), witness.statement().to_bytes().into()));
-        true
+    pub(super) fn make_room_to_remember(&mut self, now: Uptime, key: &Key) -> bool {
+        let in_force = || self.catalog.classes.values().filter(|class| class.shown().is_some());
+        if *key == Key::Heard {
+            let has_no_other_record = in_force().any(|class| class.is_superseded() || class.doubt().is_some());
+            let has_room = has_no_other_record && self.make_room(now, Blocked::News);
+            self.files.forget_heard();
+            return has_room.then(|| self.save_notes(now)).is_some();
+        }
+        let witnesses = in_force().flat_map(|class| class.heard.witnesses()).map(|it| (it, Blocked::Statement));
+        let newer =
+            in_force().filter_map(|class| class.newest.as_ref().filter(|it| it.version > class.active_version()));
+        let found = witnesses.chain(newer.map(|it| (it, Blocked::News))).find(|(it, _)| Key::of_release(it) == *key);
+        let Some((release, blocked)) = found else { return false };
+        let write = Task::Write(key.clone(), release.statement().to_bytes().into());
+        self.make_room(now, blocked).then(|| self.agenda.queue(write)).is_some()
     }
 
     /// Evicts cache so that blocked work can go on, and says whether there was any to evict.
@@ -122,7 +140,7 @@ impl State {
         let is_blocked = |target: &Release| match blocked {
             Blocked::Payload(spec) => target.payloads().any(|own| own == spec),
             Blocked::Bundle(release) => release == target,
-            Blocked::Statement => false,
+            Blocked::Statement | Blocked::News => false,
         };
         let is_built = |target: &Release| matches!(blocked, Blocked::Bundle(release) if release == target);
         if self.free_unreadable(now, is_blocked) {
@@ -132,8 +150,8 @@ impl State {
         for class in self.catalog.classes.values().filter(|class| class.takes) {
             let releases = class.releases().filter(|it| !class.is_only_carried(it) || class.is_sought(it));
             own.extend(releases.flat_map(|release| release.payloads()).map(|spec| spec.id));
-            let donor = |unmade: &PayloadId| class.donor(*unmade, &self.catalog.trust, &self.payloads.holdings);
-            own.extend(class.work.unmade.iter().filter_map(donor).map(|donor| donor.checkpoint.payload.id));
+            let donors = class.donors(&self.catalog.trust, &self.payloads.holdings);
+            own.extend(donors.map(|donor| donor.checkpoint.payload.id));
             for target in class.targets().filter(|target| class.is_sought(target) || is_built(target)) {
                 let list = if class.lacks_urgent(target.urgent) { &mut urgent } else { &mut needed };
                 list.extend(
@@ -141,11 +159,13 @@ impl State {
                 );
             }
         }
+        // News may take whatever no update is waiting for.
+        let is_news = matches!(blocked, Blocked::News);
         // What is fetched early gives way to every other update, and takes only spare room for itself.
         let is_for_target =
             matches!(blocked, Blocked::Payload(it) if needed.contains(&it.id) || urgent.contains(&it.id));
         for class in self.catalog.classes.values().filter(|_| !is_for_target) {
-            let Some(early) = class.fetched_early().filter(|early| is_blocked(early)) else { continue };
+            let Some(early) = class.fetched_early().filter(|early| is_news || is_blocked(early)) else { continue };
             for spec in routes::cheapest(class, early, &self.payloads.holdings).payloads {
                 own.push(spec.id);
                 needed.push(spec.id);
@@ -158,10 +178,15 @@ impl State {
             Blocked::Payload(_) => return false,
             Blocked::Bundle(release) => (urgency.of_release(release) || release.retires, release.len, None),
             Blocked::Statement => (true, 0, None),
+            Blocked::News => (false, 0, None),
         };
         let takes_room = |id: &PayloadId| self.payloads.partial(*id).is_none_or(|partial| !partial.journal.is_empty());
         let is_spare = |id: &PayloadId| !own.contains(id) || (self.setbacks.borrows_room(*id) && !needed.contains(id));
-        let may_go = |id: &PayloadId| (is_urgent || is_spare(id)) && !urgent.contains(id) && kept != Some(*id);
+        let may_go = |id: &PayloadId| {
+            (is_urgent || is_spare(id) || (is_news && !needed.contains(id)))
+                && !urgent.contains(id)
+                && kept != Some(*id)
+        };
         let victims = self.payloads.holdings.iter().filter(|(id, _)| may_go(id) && takes_room(id));
         let mut victims: Vec<_> = victims.map(|(id, holding)| (*id, self.payloads.have_bytes(&holding.spec))).collect();
         victims.sort_by_key(|(id, bytes)| (needed.contains(id), own.contains(id), Reverse(*bytes)));

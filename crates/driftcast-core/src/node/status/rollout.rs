@@ -68,7 +68,7 @@ impl Sources<'_> {
             _ if self.setbacks.rejection(staged).is_some() => RolloutState::Rejected,
             _ if note.is_some() => RolloutState::Blocked,
             _ if class.due().is_some() => RolloutState::Fetching,
-            _ if self.announced(class) > class.newest_version() => RolloutState::Superseded,
+            _ if class.is_superseded() => RolloutState::Superseded,
             Some(date) if ages.time_ms.is_some_and(|time_ms| time_ms < date.unix_ms()) => RolloutState::Scheduled,
             Some(_) => RolloutState::AwaitsTime,
             None => RolloutState::Superseded,
@@ -84,6 +84,14 @@ impl Sources<'_> {
             progress: is_wanted.then(|| self.progress(class, staged)),
             note,
         })
+    }
+
+    /// The version that the device would have activated by now, if a root had not ended its schedule's statement.
+    pub(super) fn lapsed_and_due(&self, class: &Class, ages: &Ages, now: Uptime) -> Option<Version> {
+        let (version, terms) = class.lapsed_rollout()?;
+        let date = terms.not_before?;
+        let is_due = ages.clock.has_reached(date, now) || ages.time_ms >= Some(date.unix_ms());
+        (is_due && terms.audience.includes(self.config.draw, &self.config.groups)).then_some(*version)
     }
 
     /// Why a device in the audience cannot activate the staged release.

@@ -77,6 +77,7 @@ impl Device {
                 Key::Payload(id) => recovered.payloads.push(*id),
                 Key::Journal(id) => recovered.journals.push((*id, bytes.clone().into())),
                 Key::Notes => recovered.notes = Some(bytes.clone()),
+                Key::Heard => recovered.heard = Some(bytes.clone()),
                 Key::Fountain => recovered.fountain = Some(bytes.clone()),
                 Key::MerkleCap(_) => {}
             }

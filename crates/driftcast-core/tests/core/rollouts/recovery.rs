@@ -61,3 +61,23 @@ fn a_member_without_its_floor_does_not_fall_back_on_a_superseded_general_release
         assert_eq!(truck.holding(&scene.general).has(&scene.general), draw == OUTSIDE);
     }
 }
+
+#[test]
+fn a_member_that_lost_its_bundle_takes_no_widenings_general_release() {
+    for was_urgent in [false, true] {
+        let mut signer = Signer::new(256, 0);
+        let old = signer.whole("policy", &noise(0, 9_000), was_urgent);
+        let next = signer.whole("policy", &noise(1, 9_000), false);
+        let [general, staged] = signer.stage([&old, &next], "5%", None);
+        let mut scene = Scene { signer, old, general, staged };
+        let mut truck = scene.truck(INSIDE);
+        truck.files().active.clear();
+        truck.files().objects.retain(|key, _| matches!(key, Key::Release(..)));
+        truck.restart();
+        let ([between, _], [general, widest]) = (scene.widen("20%"), scene.widen("50%"));
+        truck.hear_statement(between.release.statement());
+        truck = truck.holding(&general);
+        truck.pass(HOUR);
+        assert_eq!(activations(&mut truck.holding(&widest)), [widest.release.version], "{was_urgent}");
+    }
+}

@@ -3,12 +3,14 @@
 //! A bundle goes to everyone in range and cannot be called back, so each check refuses, and has a flag that
 //! says that the operator means it. Those in [`opa`] are part of every decision, and have none.
 
+mod blank;
 mod containers;
 mod encodings;
 mod lines;
 pub mod opa;
 mod private_keys;
 mod streams;
+pub mod tarball;
 #[cfg(test)]
 mod tests;
 mod words;
@@ -108,11 +110,9 @@ fn check_name(&Candidate { class, classes, .. }: &Candidate<'_>) -> Result<(), R
 }
 
 fn check_size(&Candidate { class, bundle, previous_len, .. }: &Candidate<'_>) -> Result<(), Refusal> {
-    // A generator that fails often still leaves a line ending, or an editor's byte order mark.
-    let is_blank = bundle.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bundle).trim_ascii().is_empty();
     let to = bundle.len() as u64;
     match previous_len {
-        _ if is_blank => Err(Refusal::Empty(class.clone())),
+        _ if blank::is_blank(bundle) => Err(Refusal::Empty(class.clone())),
         Some(from) if 10 * to < from => Err(Refusal::Shrink { class: class.clone(), from, to }),
         _ => Ok(()),
     }

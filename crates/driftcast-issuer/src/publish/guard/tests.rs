@@ -343,6 +343,12 @@ fn an_empty_or_much_smaller_bundle_needs_a_flag() {
     for blank in ["", "\n", "\u{feff}\r\n"] {
         assert_eq!(strict(blank.as_bytes(), None), Err(Refusal::Empty(name("access"))));
     }
+    for blank in [&b"\xff\xfe\r\0\n\0"[..], b"\xfe\xff", b"\0\n", b"\xff\xfe\0\0\n\0\0\0", &gzip(b""), &bzip2(b"\n")] {
+        assert_eq!(strict(blank, None), Err(Refusal::Empty(name("access"))), "{blank:?}");
+    }
+    for short in [&b"\xff\xfe7\0"[..], &[0; 4], &gzip(b"7"), &[gzip(b""), gzip(b"7")].concat()] {
+        assert_eq!(strict(short, None), Ok(()), "{short:?}");
+    }
     assert_eq!(strict(&[b'a'; 100], Some(1000)), Ok(()));
     assert_eq!(strict(&[b'a'; 99], Some(1000)), Err(Refusal::Shrink { class: name("access"), from: 1000, to: 99 }));
     assert_eq!(verdict("access", b"", Some(1000), Allow { shrink: true, ..Allow::default() }), Ok(()));

@@ -17,7 +17,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use http::StatusCode;
 use object_store::aws::AmazonS3Builder;
 use object_store::path::Path;
-use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
+use object_store::{Attribute, Error, GetOptions, ObjectStore, ObjectStoreExt, PutMode, PutOptions, UpdateVersion};
 use tokio::runtime::Runtime;
 use tokio::time::{sleep, timeout};
 
@@ -25,7 +25,7 @@ use self::client::Client;
 use self::clock::Clock;
 use self::patience::{Patience, status_of};
 use self::requests::{ANSWER_LIMIT, NO_ANSWER};
-use super::{ClockReading, Head, Store};
+use super::{ClockReading, Head, Public, Store};
 use crate::{IssuerError, Result};
 
 const HEAD: &str = "catalog";
@@ -59,7 +59,7 @@ enum Kind {
 pub struct Bucket {
     address: String,
     prefix: Path,
-    head_name: &'static str,
+    public: Option<Public>,
     /// Bad settings fail each request and not the opening, so that they cannot stop a publication without the store.
     client: std::result::Result<Client, String>,
     clock: Clock,
@@ -85,9 +85,18 @@ impl Bucket {
         Self::with(address, client::from_env())
     }
 
-    /// The same, for a store whose head has another name.
-    pub fn with_head(self, head_name: &'static str) -> Self {
-        Self { head_name, ..self }
+    /// The same, for a public store.
+    pub fn public(self, public: Public) -> Self {
+        Self { public: Some(public), ..self }
+    }
+
+    fn head_name(&self) -> &'static str {
+        self.public.map_or(HEAD, |public| public.head_name)
+    }
+
+    fn put_options(&self, name: &str, mode: PutMode) -> PutOptions {
+        let attributes = self.public.iter().map(|it| (Attribute::CacheControl, (it.cache_control)(name))).collect();
+        PutOptions { mode, attributes, ..PutOptions::default() }
     }
 
     fn with(address: &str, builder: std::result::Result<AmazonS3Builder, String>) -> Result<Self> {
@@ -101,7 +110,7 @@ impl Bucket {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
         Ok(Self {
             address: address.trim_end_matches('/').into(),
-            head_name: HEAD,
+            public: None,
             prefix: Path::parse(prefix).map_err(|error| bad(&error))?,
             client: builder.and_then(|builder| client::build(builder, bucket, &clock)),
             clock,
@@ -221,7 +230,7 @@ impl Bucket {
     async fn try_put_if(&self, name: &str, old: Option<&str>, bytes: &Bytes) -> Result<bool> {
         let update = |tag: &str| PutMode::Update(UpdateVersion { e_tag: Some(tag.into()), version: None });
         let (path, mode) = (self.path(name), old.map_or(PutMode::Create, update));
-        let put = self.client()?.s3.put_opts(&path, bytes.clone().into(), mode.into());
+        let put = self.client()?.s3.put_opts(&path, bytes.clone().into(), self.put_options(name, mode));
         let (is_refused, error) =
             match self.transfer(Kind::Upload, bytes.len(), put).await?.ok_or_else(|| self.no_answer())? {
                 Ok(_) => return Ok(true),
@@ -263,7 +272,7 @@ impl Bucket {
         loop {
             sleep(pause).await;
             pause = PROBE_PERIOD.min(2 * pause);
-            match self.read(self.head_name, old).await {
+            match self.read(self.head_name(), old).await {
                 // A server may show a write long before it answers, and only the answer says whose write it was.
                 Ok(Some(found)) if found.bytes == new => return pending().await,
                 Ok(found) if found.as_ref() != old => return,
@@ -317,7 +326,7 @@ impl Store for Bucket {
 
     fn head(&self) -> Result<Option<Head>> {
         let mut last = locked(&self.last_head);
-        *last = self.runtime.block_on(self.read(self.head_name, last.as_ref()))?;
+        *last = self.runtime.block_on(self.read(self.head_name(), last.as_ref()))?;
         Ok(last.clone())
     }
 
@@ -327,8 +336,8 @@ impl Store for Bucket {
         }
         let write = async {
             match old {
-                Some(old) => self.replace(self.head_name, old, &new).await,
-                None => self.put_if(self.head_name, None, &new).await,
+                Some(old) => self.replace(self.head_name(), old, &new).await,
+                None => self.put_if(self.head_name(), None, &new).await,
             }
         };
         self.runtime.block_on(async {
@@ -344,7 +353,7 @@ impl Store for Bucket {
         // So a server answers for an object that is archived or damaged.
         let is_withheld = |read: &Result<_>| {
             let status = read.as_ref().err().and_then(status_of);
-            matches!(status, Some(StatusCode::FORBIDDEN | StatusCode::INTERNAL_SERVER_ERROR))
+            self.public.is_none() && matches!(status, Some(StatusCode::FORBIDDEN | StatusCode::INTERNAL_SERVER_ERROR))
         };
         let mut read = self.runtime.block_on(self.read(name, None));
         if is_withheld(&read) {
@@ -359,7 +368,10 @@ impl Store for Bucket {
         let (client, saved) = (self.client()?, Mutex::new(BTreeSet::new()));
         let unsaved = || files.iter().filter(|(name, _)| !locked(&saved).contains(name));
         let put = async |(name, bytes): &(String, Bytes)| {
-            client.s3.put(&self.path(name), bytes.clone().into()).await?;
+            client
+                .s3
+                .put_opts(&self.path(name), bytes.clone().into(), self.put_options(name, PutMode::Overwrite))
+                .await?;
             locked(&saved).insert(name.clone());
             Ok(())
         };
@@ -380,7 +392,9 @@ impl Store for Bucket {
             let list = client.s3.list_with_delimiter(Some(&path));
             self.complete(Kind::Other, MOST_LISTED * LISTED_BYTES, "s3:ListBucket", list).await
         }))?;
-        Ok(found.objects.iter().filter_map(|object| Some(format!("{dir}/{}", object.location.filename()?))).collect())
+        // A console's "create folder" saves an empty object with the folder's own name.
+        let files = found.objects.iter().filter(|object| object.location != path);
+        Ok(files.filter_map(|object| Some(format!("{dir}/{}", object.location.filename()?))).collect())
     }
 
     fn remove(&self, names: &[String]) -> Result<()> {

@@ -195,3 +195,25 @@ fn no_machine_signs_a_conflicts_winner_again_and_the_proposal_that_settles_it_na
     truck.import(runner.issuer.export().unwrap());
     assert_eq!((truck.active("list"), &runner.issuer.classes().unwrap()[0].conflict), (Some(both), &None));
 }
+
+#[test]
+fn abandoning_a_revocation_excuses_only_that_one_and_forgets_none() {
+    let (rig, [one, two, three]) = (Rig::new(1), versions());
+    let (people, mut diary) = (People::in_charge(&rig), empty_diary());
+    let snapshot = rig.stolen();
+    let [first, second] = [one, two].map(|bundle| {
+        let proposal = people.prepare(&rig, &bundle, true);
+        diary.admit(&proposal, rig.tick(), None).unwrap();
+        submit(&rig, &proposal).version
+    });
+    let mut admit = |bundle: &driftcast_core::Bytes, abandoned: &[Version]| {
+        snapshot.clock.set(rig.tick());
+        diary.admit(&propose(&snapshot, Content::Bundle(bundle.clone()), true), rig.tick(), abandoned.to_vec())
+    };
+    assert!(matches!(admit(&three, &[]), Err(ApprovalError::SkipsSeveralUrgent(all)) if all == [second, first]));
+    assert!(matches!(admit(&three, &[second]), Err(ApprovalError::SkipsUrgent(it)) if it == first));
+    admit(&three, &[first, second]).unwrap();
+    assert!(
+        matches!(admit(&noise(9, 99), &[]), Err(ApprovalError::SkipsSeveralUrgent(all)) if all[1..] == [second, first])
+    );
+}

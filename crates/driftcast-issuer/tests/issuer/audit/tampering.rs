@@ -177,3 +177,19 @@ fn the_issuer_notices_each_edit_of_its_files_and_still_revokes_until_the_operato
         assert!(!alarms(&rig).is_empty(), "an acknowledgement has hidden the edit after {number}");
     }
 }
+
+#[test]
+fn a_page_that_is_gone_raises_the_alarm_until_it_is_back_and_one_that_is_out_of_reach_does_not() {
+    let (rig, bucket) = (Rig::new(1), driftcast_store::FakeDisk::new(2));
+    publish_routinely(&rig, MANY);
+    let [first, second] = rig.share(&bucket);
+    second.issuer.finish().unwrap();
+    [&second.paths.dir, &second.paths.floor].iter().for_each(|dir| second.disk.remove_tree(&dir.join("log")));
+    let cut_off = second.issuer.without_store().log().unwrap();
+    assert_eq!((cut_off.lost_pages, cut_off.alarms().count()), (1, 0));
+
+    bucket.remove_tree("/bucket/log".as_ref());
+    assert!(alarms(&second).concat().contains("follows a line that is missing"));
+    first.issuer.mend().unwrap();
+    assert_eq!(alarms(&second), [""; 0]);
+}

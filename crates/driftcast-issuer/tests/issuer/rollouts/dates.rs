@@ -58,10 +58,11 @@ fn it_settles_no_conflict() {
 }
 
 #[test]
-fn until_it_is_signed_no_new_stage_takes_the_fleet_back() {
+fn until_it_is_signed_no_new_stage_or_routine_job_takes_the_fleet_back() {
     let ((rig, _), [general, _, other]) = (staging("100%", Some(DATE)), versions());
     rig.clock.set(DATE);
     assert_eq!(refusal(stage(&rig, &other, "5%", None)), RolloutRefusal::Overdue);
-    rig.publish("list", &general);
+    assert!(!rig.issuer.publish(&class("list"), general.clone(), false, rig.tick()).unwrap().is_new);
+    halt(&rig).unwrap();
     sent_plainly(&rig, &general);
 }

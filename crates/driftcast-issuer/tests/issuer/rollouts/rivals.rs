@@ -12,6 +12,7 @@ fn a_halt_from_an_outage_beats_a_later_promotion_and_reaches_every_device() {
         let [first, second] = shared(rig);
         let halted = second.issuer.without_store().halt(&class("list"), urgent, first.tick()).unwrap().release;
         let [wider, widest] = ["10%", audience].map(|audience| promote(&first, audience).unwrap().release);
+        assert!(!urgent || !widest.may_follow(&halted));
         second.issuer.finish().unwrap();
 
         let sent = sent_plainly(&first, &general);
@@ -51,8 +52,9 @@ fn a_delegate_stages_only_beside_a_bundle_of_its_own_and_the_issuer_can_cancel_t
     let key = rig.key();
     rig.rotate(&Change { delegate: vec![ReleaseKey::new(key.public(), vec![class("list")])], ..Change::default() });
     let delegate = rig.delegate(&key);
-    assert_eq!(refusal(stage(&delegate, &staged, "5%", None)), RolloutRefusal::UnknownGeneral);
-    delegate.publish("list", &general);
+    assert!(matches!(stage(&delegate, &staged, "5%", None), Err(driftcast_issuer::IssuerError::MissedEpoch { .. })));
+    assert_eq!(refusal(stage(&rig, &staged, "5%", None)), RolloutRefusal::UnknownGeneral);
+    delegate.publish_urgent("list", &general);
     let rollout = stage(&delegate, &staged, "100%", Some(DATE)).unwrap().release;
 
     rig.hear(&rollout);

@@ -250,7 +250,7 @@ fn a_canarys_parcel_and_its_mirror_have_both_bundles() {
     assert!(runs(&canary, &scene.staged) && runs(&outsider, &scene.general));
 
     let offer = holder.node.offer();
-    assert!(offer.releases.iter().all(|release| *release == rollout));
+    assert!(offer.releases.iter().all(|release| *release == rollout || release.version == rollout.urgent));
     let bytes = Head::new(&offer.trust, &offer.releases, |spec| offer.payloads.contains_key(&spec.id)).to_bytes();
     assert!(Head::from_bytes(&bytes).unwrap().releases[0].given(&rollout).eq(rollout.all_payloads()));
 }

@@ -52,7 +52,7 @@ fn a_revoked_keys_retirements_of_made_up_names_are_not_disputed() {
 fn a_thiefs_release_of_a_delegated_class_that_a_device_shows_after_the_revocation_is_a_conflict() {
     let (rig, [good, evil]) = (Rig::new(1), versions());
     let (office, thief) = (rig.delegate(&delegate_maps(&rig)), thief_of(&rig));
-    office.publish("maps", &good);
+    office.publish_urgent("maps", &good);
     let (mut relay, feed) = Station::relay(&rig);
     relay.import(office.issuer.export().unwrap());
     relay.tend(&feed);
@@ -95,7 +95,7 @@ fn a_class_that_the_thief_has_retired_is_named_and_can_be_retired_for_a_device_t
 fn what_a_revoked_key_signs_does_not_stop_a_delegates_routine_job() {
     let (rig, [v1, v2, evil]) = (Rig::new(1), versions());
     let (office, thief) = (rig.delegate(&delegate_maps(&rig)), thief_of(&rig));
-    let own = office.publish("maps", &v1);
+    let own = office.publish_urgent("maps", &v1);
     let trust = revoke(&rig, false, &[]).trust;
     office.issuer.adopt(&trust, &[thief.publish_urgent("maps", &evil)], None).unwrap();
     assert_eq!((office.issuer.classes().unwrap()[0].version, has_conflict(&office)), (own.version, false));
@@ -181,7 +181,7 @@ fn no_routine_job_overrules_what_a_revocation_of_keys_has_left_to_the_operator()
 fn a_delegates_job_undoes_no_other_signers_revocation_across_a_rotation() {
     let (rig, [old, denied, job]) = (Rig::new(1), versions());
     let (office, mut truck) = (rig.delegate(&delegate_maps(&rig)), Station::device(&rig.trust()));
-    office.publish("maps", &old);
+    office.publish_urgent("maps", &old);
     rig.clock.set(office.tick());
     rig.publish_urgent("maps", &denied);
     truck.import(rig.issuer.export().unwrap());

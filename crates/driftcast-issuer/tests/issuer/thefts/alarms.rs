@@ -65,7 +65,7 @@ fn a_rebuilt_delegate_suspects_only_what_its_key_signed_after_it_joined() {
     let (rig, [v1, v2]) = (Rig::new(1), versions());
     let key = delegate_maps(&rig);
     let (lost, rebuilt) = (rig.delegate(&key), rig.delegate(&key));
-    let forgotten = lost.publish("maps", &v1);
+    let forgotten = lost.publish_urgent("maps", &v1);
     rebuilt.issuer.report_joined(lost.tick()).unwrap();
     rebuilt.hear(&forgotten);
     assert!(!is_alarmed(&rebuilt));
@@ -91,7 +91,7 @@ fn a_restored_issuers_key_in_a_delegated_or_a_retired_class_is_a_conflict_until_
     for name in ["maps", "ended"] {
         let (rig, [good, evil]) = (Rig::new(1), versions());
         let office = rig.delegate(&delegate_maps(&rig));
-        let maps = office.publish("maps", &good);
+        let maps = office.publish_urgent("maps", &good);
         rig.hear(&maps);
         rig.publish("ended", &good);
         retire(&rig, "ended").unwrap();

@@ -154,7 +154,8 @@ fn whatever_a_thief_does_in_the_bucket_or_on_the_air_the_manuals_steps_end_with_
         for release in &good {
             if disputed.contains(&release.class) {
                 let decision = Decision { content: Content::Named(exactly(release)), urgent: true, now: first.tick() };
-                first.issuer.decide(first.issuer.begin(&release.class).unwrap(), &decision, &|_| ()).unwrap();
+                let issuer = first.undoing(stolen.iter().map(|theirs| theirs.version));
+                issuer.decide(issuer.begin(&release.class).unwrap(), &decision, &|_| ()).unwrap();
             }
             let (sent, _) = first.exported(release.class.as_str()).unwrap();
             let beats = |theirs: &Release| theirs.class != sent.class || sent.may_follow(theirs);

@@ -13,6 +13,8 @@ pub(super) struct Records {
     pub known: Known,
     /// Those that were made here.
     pub logged: BTreeSet<(ClassName, Version)>,
+    /// Those that the directory has lost, and the floor kept.
+    pub lost: BTreeSet<(ClassName, Version)>,
     /// The epochs that a root made here has begun.
     pub rotations: BTreeSet<u32>,
     /// The true times of the mishaps after which the issuer may think that it has forgotten something.
@@ -27,6 +29,7 @@ impl Records {
     pub fn merge(&mut self, other: &Self) {
         self.known.extend(&other.known);
         self.logged.extend(other.logged.iter().cloned());
+        self.lost.extend(other.lost.iter().cloned());
         self.rotations.extend(&other.rotations);
         self.mishaps.extend(&other.mishaps);
         self.noticed.extend(&other.noticed);
@@ -39,6 +42,14 @@ impl Records {
 
     pub fn may_doubt(&self, class: &ClassName) -> bool {
         self.has_unreviewed(class, &self.mishaps)
+    }
+
+    /// Whether the directory has lost this publication, and none of its class has followed.
+    pub fn is_last_and_lost(&self, class: &ClassName, version: Version) -> bool {
+        self.logged
+            .iter()
+            .rfind(|(logged, _)| logged == class)
+            .is_some_and(|last| last.1 == version && self.lost.contains(last))
     }
 
     pub fn must_doubt(&self, class: &ClassName) -> bool {

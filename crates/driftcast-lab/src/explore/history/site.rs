@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use driftcast_core::statement::{Audience, Release, TrustFile};
-use driftcast_core::{Bytes, ClassName, MIN_MTU, Timestamp, sha256};
+use driftcast_core::{Bytes, ClassName, MIN_MTU, Timestamp, Version, sha256};
 use driftcast_issuer::keys::{self, Key};
 use driftcast_issuer::{
     Content, Decision, Entropy, Feed, Heard, Issuer, IssuerError, Joining, Paths, Record, Setup, Start, relay_config,
@@ -215,6 +215,7 @@ impl Site {
     pub fn records(&mut self) -> Records {
         let (is_shared, contents) = (self.is_shared(), &mut self.machine.contents);
         if !is_shared {
+            contents.floor.records.lost.extend(&contents.floor.records.logged - &contents.data.records.logged);
             contents.floor.records.merge(&contents.data.records);
             contents.data.records.clone_from(&contents.floor.records);
         } else if !self.port.is_out() {
@@ -293,6 +294,14 @@ impl Site {
         let outcome = match self.issuer().decide(start, &decision, &|_| ()) {
             Err(IssuerError::Unreviewed { class, version, .. }) if !urgent && oracle.is_urgent(&class, version) => None,
             Err(IssuerError::Restored(class)) if !urgent && records.may_doubt(&class) => None,
+            Err(IssuerError::SetBack(class))
+                if !urgent
+                    && oracle.publications.iter().map(|it| &it.release).any(|it| {
+                        it.class == class && records.is_last_and_lost(&class, it.version) && it.urgent != Version::NONE
+                    }) =>
+            {
+                None
+            }
             Err(IssuerError::MissedEpoch { class, epoch }) if !urgent && records.has_missed(&class, epoch) => None,
             Err(IssuerError::NotOverruled(class))
                 if !urgent
@@ -340,7 +349,8 @@ impl Site {
         require(urgent || !self.is_unsure(class.as_str()), "unheard", || {
             format!("an issuer that had forgotten takes a routine publication of {class}")
         })?;
-        if urgent {
+        // A halt names no bundle, so it does not vouch for one.
+        if urgent && !matches!(decision.content, Content::General) {
             self.update(|kept| {
                 kept.records.review(&class, &records.mishaps);
                 kept.unsure.remove(class.as_str());

@@ -121,6 +121,26 @@ fn a_delegate_that_missed_the_issuers_revocation_does_not_undo_it() {
 }
 
 #[test]
+fn a_delegate_that_has_heard_the_issuers_revocation_vouches_for_it_and_for_nothing_older() {
+    let mut fleet = Fleet::delegating("list");
+    let allowing = fleet.decide(Content::Bundle("allow 17".into()));
+    fleet.truck.pass(10);
+    let issuer = fleet.truck.issuer.clone();
+    issuer.publish(&class(), "DENY 17".into(), true, Timestamp::from_unix_ms(fleet.truck.true_ms)).unwrap();
+    let (denying, trust) = (issuer.export().unwrap(), issuer.trust().unwrap());
+    let heard: Vec<_> = denying.statements.iter().filter_map(|it| trust.verify_release(it).ok()).collect();
+    fleet.office.adopt(&trust, &heard, None).unwrap();
+    fleet.wipe(0);
+    fleet.truck.import(allowing);
+    fleet.truck.hear_heartbeats(0);
+    let fresh = fleet.heartbeat();
+    fleet.truck.hear(fresh);
+    assert_eq!(fleet.truck.shown(), None);
+    fleet.truck.import(denying);
+    assert_eq!(fleet.truck.shown(), Some(b"DENY 17".to_vec()));
+}
+
+#[test]
 fn a_class_with_two_delegates_waits_for_both() {
     let mut fleet = Fleet::delegating("list");
     let allowing = fleet.decide(Content::Bundle("allow 17".into()));
@@ -171,6 +191,25 @@ fn a_start_with_a_newer_trust_file_does_not_make_a_device_that_was_behind_look_c
     assert_eq!(truck.status().state, ClassState::Fetching);
     truck.import(truck.issuer.export().unwrap());
     assert_eq!(truck.status().state, ClassState::Current);
+}
+
+#[test]
+fn a_device_that_has_recovered_takes_what_was_signed_since_until_it_loses_its_floor_again() {
+    for is_copied in [false, true] {
+        let mut fleet = Fleet::delegating("list");
+        let allowing = fleet.decide(Content::Bundle("allow 17".into()));
+        fleet.truck.disk.set_identity(1);
+        fleet.wipe(0);
+        fleet.truck.hear_heartbeats(0);
+        let denying = fleet.decide(Content::Bundle("DENY 17".into()));
+        fleet.truck.pass(10);
+        fleet.truck.disk.set_identity(1 + u64::from(is_copied));
+        fleet.truck.restart();
+        fleet.truck.import(allowing);
+        assert_eq!(fleet.truck.shown(), None);
+        fleet.truck.import(denying);
+        assert_eq!(fleet.truck.shown(), (!is_copied).then(|| b"DENY 17".to_vec()));
+    }
 }
 
 fn unmount_floor(truck: &Truck) {

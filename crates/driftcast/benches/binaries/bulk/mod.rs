@@ -126,6 +126,6 @@ fn start_holding(gateway: &Device, links: &[String], bundles: &[(String, Vec<u8>
 fn releases(fleet: &Fleet) -> Vec<Release> {
     succeeds(fleet.issuer("export").arg(fleet.path("parcel")));
     let parcel = Parcel::from_bytes(&std::fs::read(fleet.path("parcel")).unwrap()).unwrap();
-    let trust = driftcast::files::read_trust(&fleet.trust()).unwrap();
+    let trust = driftcast::files::read_trust_file(&fleet.trust()).unwrap().trust;
     parcel.statements.iter().filter_map(|statement| trust.verify_release(statement).ok()).collect()
 }

@@ -28,7 +28,8 @@ pub struct Office {
 impl Office {
     pub fn open() -> Self {
         let fleet = Fleet::with(&[]);
-        let (trust, list) = (driftcast::files::read_trust(&fleet.trust()).unwrap(), noise(FIRST_LIST_BYTES, 1));
+        let (trust, list) =
+            (driftcast::files::read_trust_file(&fleet.trust()).unwrap().trust, noise(FIRST_LIST_BYTES, 1));
         let (published, parcel, old_parcel) = Default::default();
         let mut office = Self { _daemon: None, fleet, trust, list, published, parcel, old_parcel };
         office.old_parcel = office.export_after(1);

@@ -7,14 +7,15 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use driftcast_core::{Bytes, MAX_BUNDLE_BYTES, Version, sha256};
-use driftcast_issuer::approval::{ApprovalError, Diary, Progress, ReleaseProposal, Share, Vote};
-use driftcast_issuer::keys;
+use driftcast_issuer::approval::{ApprovalError, Diary, ReleaseProposal, Share};
+use driftcast_issuer::keys::{self, Key};
 use driftcast_store::RealDisk;
 
 use super::proposal_file::ProposalFile;
 use super::review;
+use super::signing::Signing;
 use crate::files;
-use crate::issuer::{entropy, now};
+use crate::issuer::now;
 
 #[derive(Debug, Args)]
 pub struct ApproveArgs {
@@ -37,9 +38,9 @@ pub struct ApproveArgs {
     #[arg(long, value_name = "DIR")]
     extract: Option<PathBuf>,
 
-    /// An urgent version that you signed, and that was given up unpublished
-    #[arg(long, value_name = "VERSION", requires = "key")]
-    abandon: Option<u64>,
+    /// An urgent version that you signed, and that was given up unpublished; separate several with commas
+    #[arg(long, value_name = "VERSION", requires = "key", value_delimiter = ',')]
+    abandon: Vec<u64>,
 
     /// Drop the approvals that the file has, if one of those approvers cannot finish
     #[arg(long, requires = "key")]
@@ -52,21 +53,12 @@ impl ApproveArgs {
         let mut proposal = file.read()?;
         self.show(&proposal)?;
         if let Some(key_file) = self.key.as_ref().filter(|_| proposal.approved().is_err()) {
-            let vote = self.decide(&mut proposal, key_file, &file)?;
-            self.wait_for_others(&vote, &mut proposal, &mut file)?;
-            // The approver may have signed a later revocation while this waited.
-            let mut diary = Diary::beside(&RealDisk, key_file)?;
-            file.named(diary.admit(&proposal, now(), self.abandon.map(Version)))?;
-            file.named(vote.sign(&mut proposal))?;
-            // A key on a read-only medium must still be able to revoke.
-            if let Err(error) = diary.save(&RealDisk) {
-                eprintln!(
-                    "warning: this is not noted beside your key, so a later proposal could leave it out unseen: {error}"
-                );
-            }
-            file.write(&proposal)?;
+            let key = self.ask(&proposal, key_file, &file)?;
+            let share = Share::beside(&RealDisk, key_file, &key, proposal.release().panel_key())?;
+            let signing = Signing { file, key_file, share, abandoned: self.abandoned().collect() };
+            signing.run(&mut proposal, key, self.restart)?;
         }
-        writeln!(stdout(), "{}", self.next_step(&proposal))?;
+        writeln!(stdout(), "{}", review::next_step(&proposal, &self.proposal))?;
         Ok(ExitCode::SUCCESS)
     }
 
@@ -87,11 +79,12 @@ impl ApproveArgs {
         Ok(writeln!(stdout(), "{}", review::describe(proposal, present.as_deref(), now()))?)
     }
 
-    fn decide(&self, proposal: &mut ReleaseProposal, key_file: &Path, file: &ProposalFile<'_>) -> Result<Vote> {
+    /// Returns the approver's key, if they may sign and have agreed to.
+    fn ask(&self, proposal: &ReleaseProposal, key_file: &Path, file: &ProposalFile<'_>) -> Result<Key> {
         let key = keys::read(&RealDisk, key_file)?;
         proposal.release().panel().place_of(key.public()).ok_or(ApprovalError::NotAnApprover)?;
         let mut diary = Diary::beside(&RealDisk, key_file)?;
-        if let Some(skipped) = file.named(diary.admit(proposal, now(), self.abandon.map(Version)))? {
+        if let Some(skipped) = file.named(diary.admit(proposal, now(), self.abandoned()))? {
             eprintln!("warning: you signed version {skipped}, and the change above is from before that");
         }
         if !self.yes {
@@ -100,36 +93,10 @@ impl ApproveArgs {
             let answer = stdin().lines().next().transpose()?.unwrap_or_default();
             ensure!(answer.trim().eq_ignore_ascii_case("yes"), "nothing was approved");
         }
-        if self.restart {
-            proposal.restart();
-        }
-        let share = Share::beside(&RealDisk, key_file, &key, proposal.release().panel_key())?;
-        Ok(Vote::new(proposal, &key, share, &mut entropy)?)
+        Ok(key)
     }
 
-    fn wait_for_others(&self, vote: &Vote, proposal: &mut ReleaseProposal, file: &mut ProposalFile<'_>) -> Result<()> {
-        loop {
-            match file.named(vote.enter(proposal))? {
-                Progress::Ready => return Ok(()),
-                Progress::Waiting => {}
-                Progress::Entered => {
-                    file.write(proposal)?;
-                    let advice = "Leave this running, and save the file in the same place when it comes back";
-                    writeln!(stdout(), "{}\n{advice}", self.next_step(proposal))?;
-                }
-            }
-            *proposal = file.next_copy_of(proposal);
-        }
-    }
-
-    fn next_step(&self, proposal: &ReleaseProposal) -> String {
-        let (file, approvers) = (self.proposal.display(), proposal.approvers());
-        let missing = usize::from(proposal.release().panel().threshold) - approvers.len();
-        let next = match (missing, proposal.awaited().join(", ")) {
-            _ if proposal.approved().is_ok() => format!("Publish it with `driftcast issuer submit ISSUER {file}`"),
-            (0, awaited) => format!("Send {file} back to {awaited}"),
-            _ => format!("It needs {missing} more; the next runs `driftcast approve {file} --key KEY`"),
-        };
-        format!("approved by {}. {next}", if approvers.is_empty() { "nobody yet".into() } else { approvers.join(", ") })
+    fn abandoned(&self) -> impl Iterator<Item = Version> {
+        self.abandon.iter().copied().map(Version)
     }
 }

@@ -5,6 +5,7 @@ mod change;
 mod panel;
 mod proposal_file;
 mod review;
+mod signing;
 
 pub use approve::ApproveArgs;
 pub use panel::PanelCommand;

@@ -7,8 +7,8 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use driftcast_core::statement::{Approver, Holder, Panel, ReleaseKey};
-use driftcast_issuer::approval::{ApprovalError, MAX_PANEL_FILE_BYTES, PanelDraft};
-use driftcast_issuer::keys;
+use driftcast_issuer::approval::{ApprovalError, MAX_PANEL_FILE_BYTES, PanelDraft, lock_file};
+use driftcast_issuer::keys::{self, Key};
 use driftcast_store::RealDisk;
 
 use crate::files;
@@ -28,7 +28,6 @@ impl PanelCommand {
             Self::Init(args) => (&args.file, args.start()?),
             Self::Join(args) => (&args.file, args.join()?),
         };
-        files::write(file, draft.to_text().into())?;
         let next = match draft.key() {
             Err(unfinished @ ApprovalError::PanelUnfinished(_)) => unfinished.to_string(),
             key => format!(
@@ -58,8 +57,10 @@ pub struct InitArgs {
 
 impl InitArgs {
     fn start(&self) -> Result<PanelDraft> {
-        ensure!(!self.file.exists(), "{} exists; give another name, or remove it", self.file.display());
-        Ok(PanelDraft::new(Panel { threshold: self.threshold, approvers: self.approvers.clone() }, &mut entropy)?)
+        rewrite(&self.file, || {
+            ensure!(!self.file.exists(), "{} exists; give another name, or remove it", self.file.display());
+            Ok(PanelDraft::new(Panel { threshold: self.threshold, approvers: self.approvers.clone() }, &mut entropy)?)
+        })
     }
 }
 
@@ -75,13 +76,26 @@ pub struct JoinArgs {
 
 impl JoinArgs {
     fn join(&self) -> Result<PanelDraft> {
-        let (mut draft, key) = (read(&self.file)?, keys::read(&RealDisk, &self.key)?);
-        if let Some(share) = draft.join(&key, &mut entropy)? {
-            let (path, panel) = (share.save(&RealDisk, &self.key, &key, &mut entropy)?, share.panel_key()?);
+        // A wrong file is refused before the passphrase is asked for, and others may add to the right one meanwhile.
+        let (_, key) = (read(&self.file)?, keys::read(&RealDisk, &self.key)?);
+        rewrite(&self.file, || self.add_part(&key))
+    }
+
+    fn add_part(&self, key: &Key) -> Result<PanelDraft> {
+        let mut draft = read(&self.file)?;
+        if let Some(share) = draft.join(key, &mut entropy)? {
+            let (path, panel) = (share.save(&RealDisk, &self.key, key, &mut entropy)?, share.panel_key()?);
             writeln!(stdout(), "{} has your share of the key {}", path.display(), hex::encode(panel.0))?;
         }
         Ok(draft)
     }
+}
+
+/// Writes what `make` gives, and lets no other command write in between.
+fn rewrite(file: &Path, make: impl FnOnce() -> Result<PanelDraft>) -> Result<PanelDraft> {
+    let (_lock, draft) = (lock_file(file)?, make()?);
+    files::write(file, draft.to_text().into())?;
+    Ok(draft)
 }
 
 fn read(file: &Path) -> Result<PanelDraft> {

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use driftcast_issuer::approval::{MAX_PROPOSAL_FILE_BYTES, ReleaseProposal};
+use driftcast_issuer::approval::{MAX_PROPOSAL_FILE_BYTES, ReleaseProposal, lock_file};
 
 use crate::files;
 
@@ -16,7 +16,7 @@ const POLL: Duration = Duration::from_millis(100);
 type Stamp = (u64, u64, i64, i64);
 
 pub struct ProposalFile<'a> {
-    path: &'a Path,
+    pub path: &'a Path,
     last_read: Option<Stamp>,
 }
 
@@ -31,23 +31,37 @@ impl<'a> ProposalFile<'a> {
         self.named(text.and_then(|text| Ok(ReleaseProposal::from_text(&text)?)))
     }
 
-    /// Waits until another copy of `proposal` has taken the file's place. Half a file, or the wrong one, is passed over.
+    /// Reads the file again, and fails unless it is still a copy of `proposal`.
+    pub fn read_copy_of(&mut self, proposal: &ReleaseProposal) -> Result<ReleaseProposal> {
+        let copy = self.read()?;
+        ensure!(copy.is_like(proposal), "{} is now another proposal", self.path.display());
+        Ok(copy)
+    }
+
+    /// Waits until another copy of `proposal` has taken the file's place.
     pub fn next_copy_of(&mut self, proposal: &ReleaseProposal) -> ReleaseProposal {
         loop {
-            let before = self.stamp();
-            std::thread::sleep(POLL);
-            if before.is_some() && before != self.last_read && before == self.stamp() {
-                match self.read() {
-                    Ok(copy) if copy.is_like(proposal) => return copy,
-                    Ok(_) => eprintln!("warning: {} is now another proposal; still waiting", self.path.display()),
-                    Err(error) => eprintln!("warning: {error:#}; still waiting"),
-                }
+            if let Some(copy) = self.poll().then(|| self.awaited_copy_of(proposal)).flatten() {
+                return copy;
             }
         }
     }
 
+    /// As [`Self::read_copy_of`], for a command that waits. Half a file, or the wrong one, is passed over.
+    pub fn awaited_copy_of(&mut self, proposal: &ReleaseProposal) -> Option<ReleaseProposal> {
+        self.read_copy_of(proposal).inspect_err(|error| eprintln!("warning: {error:#}; still waiting")).ok()
+    }
+
+    /// Waits a moment, and says whether the file has changed since it was read, and is at rest.
+    pub fn poll(&self) -> bool {
+        let before = self.stamp();
+        std::thread::sleep(POLL);
+        before.is_some() && before != self.last_read && before == self.stamp()
+    }
+
     /// As [`Self::write`], unless a slip in the name would replace something other than an earlier proposal.
     pub fn create(&mut self, proposal: &ReleaseProposal) -> Result<()> {
+        let _lock = lock_file(self.path).with_context(|| format!("cannot write {}", self.path.display()))?;
         let is_free = !self.path.exists() || self.read().is_ok();
         ensure!(
             is_free,
@@ -57,6 +71,7 @@ impl<'a> ProposalFile<'a> {
         self.write(proposal)
     }
 
+    /// The caller has held the file's lock since it read it.
     pub fn write(&self, proposal: &ReleaseProposal) -> Result<()> {
         files::write(self.path, proposal.to_text().into())
     }

@@ -1,13 +1,15 @@
 //! What an approver is shown. Every word of it comes from what they would sign, or from what the fleet's keys have signed.
 
+use std::path::Path;
 use std::time::Duration;
 
 use driftcast_core::statement::ReleaseBody;
 use driftcast_core::{Bytes, Timestamp};
+use driftcast_issuer::RolloutReport;
 use driftcast_issuer::approval::{Present, ReleaseProposal};
 
 use super::change;
-use crate::issuer::date;
+use crate::issuer::{date, rollout};
 
 /// What would reach the programs on a device. A retirement has no bundle, but may bring one for Open Policy Agent.
 pub fn proposed(proposal: &ReleaseProposal) -> &Bytes {
@@ -43,16 +45,33 @@ fn describe_version(release: &ReleaseBody, now: Timestamp) -> String {
 fn cautions(proposal: &ReleaseProposal, has_present_bundle: bool) -> Vec<String> {
     let unshown = proposal.also_replaces().into_iter();
     let mut cautions: Vec<_> = unshown.map(|it| format!("it also replaces version {it}, which is not shown")).collect();
-    if proposal.release().lineage.blind_spots.iter().any(|spot| spot.before == proposal.release().version) {
+    if proposal.is_blind() {
         cautions.push("the issuer was restored, and may have forgotten a later revocation".into());
     }
     if let Some(Present { release, .. }) = proposal.present() {
         if !proposal.trust().upholds(release) {
             cautions.push("the present version was signed under keys that have since been replaced".into());
         }
+        if let Some(staged) = RolloutReport::of(release) {
+            let staged = change::escaped(&rollout::describe(&staged));
+            cautions
+                .push(format!("it also replaces a staged bundle that devices may run, which is not shown: {staged}"));
+        }
         if !has_present_bundle {
             cautions.push("the present bundle is missing, so all is shown as new; give a copy with --present".into());
         }
     }
     cautions
+}
+
+/// Who has approved it, and what is to be done with its `file`.
+pub fn next_step(proposal: &ReleaseProposal, file: &Path) -> String {
+    let (file, approvers) = (file.display(), proposal.approvers());
+    let missing = usize::from(proposal.release().panel().threshold) - approvers.len();
+    let next = match (missing, proposal.awaited().join(", ")) {
+        _ if proposal.approved().is_ok() => format!("Publish it with `driftcast issuer submit ISSUER {file}`"),
+        (0, awaited) => format!("Send {file} back to {awaited}"),
+        _ => format!("It needs {missing} more; the next runs `driftcast approve {file} --key KEY`"),
+    };
+    format!("approved by {}. {next}", if approvers.is_empty() { "nobody yet".into() } else { approvers.join(", ") })
 }

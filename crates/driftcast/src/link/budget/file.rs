@@ -1,7 +1,7 @@
 //! A budget's file. It has the state twice, on lines of their own: with one copy, damage would refill the budget.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -19,6 +19,7 @@ const FORMAT: u32 = 2;
 const MAX_FILE_BYTES: u64 = 128_000;
 /// Each copy is padded to whole pages, so that a torn write cannot reach the other.
 const PAGE_BYTES: usize = 4_096;
+const BLANK: [u8; 2 * PAGE_BYTES] = [b' '; 2 * PAGE_BYTES];
 const DAY_MS: u64 = 86_400_000;
 
 #[derive(Serialize, Deserialize)]
@@ -41,9 +42,15 @@ pub fn path(data: &Path, link: &str) -> PathBuf {
     data.join(DIR).join(hex::encode(&sha256(link.as_bytes())[..8]) + ".json")
 }
 
-/// `None` if the file is absent or damaged. Fails only on a newer format.
+/// `None` if the file is damaged or cannot be read. A link with no file has spent nothing. Fails only on a newer format.
 pub fn read(path: &Path, bytes_per_day: u64) -> Result<Option<Saved>> {
-    first_intact_copy(&crate::files::read(path, MAX_FILE_BYTES).unwrap_or_default(), path, bytes_per_day)
+    let is_absent = |error: &io::Error| matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory);
+    match crate::files::read(path, MAX_FILE_BYTES) {
+        // A crash came between taking a spare and the first save.
+        Ok(bytes) if bytes == BLANK => Ok(Some(Saved::default())),
+        Ok(bytes) => first_intact_copy(&bytes, path, bytes_per_day),
+        Err(error) => Ok(error.downcast_ref().is_some_and(is_absent).then(Saved::default)),
+    }
 }
 
 fn first_intact_copy(bytes: &[u8], path: &Path, bytes_per_day: u64) -> Result<Option<Saved>> {
@@ -75,7 +82,7 @@ fn spares(dir: &Path) -> impl Iterator<Item = PathBuf> {
 pub fn keep_spares(data: &Path) {
     let dir = data.join(DIR);
     for spare in spares(&dir).filter(|spare| !spare.exists()) {
-        let _ = create(&spare, vec![b' '; 2 * PAGE_BYTES]);
+        let _ = create(&spare, BLANK.to_vec());
     }
 }
 
@@ -122,6 +129,10 @@ mod tests {
         Saved {
             probed_bytes: 0,
             locked_deficit: 0,
+            hours: None,
+            owed_bytes: 0,
+            overrun_bytes: 0,
+            boot_id: None,
             wall_ms: Some(1_800_000_000_000),
             behind_ms: None,
             deficits: [bytes, 1, 2, 3],

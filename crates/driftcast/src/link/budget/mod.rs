@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
-use std::thread::{self, JoinHandle};
+use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -20,7 +20,8 @@ use tracing::warn;
 pub use self::file::keep_spares;
 pub use self::queue::ASK_GAP_US;
 use self::queue::ProbeQueue;
-use super::LinkSpec;
+use super::{DISK_PATIENCE, LinkSpec};
+use crate::host::clock::this_boot;
 
 /// IPv6 and UDP headers: the most that a medium of the daemon's own adds to a frame, escapes aside.
 const MAX_OVERHEAD_BYTES: usize = 48;
@@ -38,10 +39,10 @@ pub struct Budget {
     /// The wires on which a long payload waits for the refill.
     awaiting: BTreeSet<LinkId>,
     saves: Sender<Saved>,
-    saver: JoinHandle<()>,
     is_unsaved: Arc<AtomicBool>,
-    /// It hangs up once the first save has been tried.
-    first_try: Option<Receiver<()>>,
+    /// It gives one message once the first save has been tried, and hangs up after the last.
+    saver: Receiver<()>,
+    has_tried: bool,
 }
 
 /// The largest frame that a link's budget can pay for.
@@ -59,19 +60,23 @@ impl Budget {
     pub fn open(data: &Path, spec: &LinkSpec, now: Now) -> Result<Option<Self>> {
         let Some(bytes_per_day) = spec.budget_bytes_per_day else { return Ok(None) };
         let (link, path) = (spec.to_string(), file::path(data, &spec.to_string()));
-        let saved = file::read(&path, bytes_per_day)?;
-        if saved.is_none() && path.exists() {
-            warn!("link {link}: its budget starts afresh, since {} is damaged or cannot be read", path.display());
-        }
+        let saved = file::read(&path, bytes_per_day)?.unwrap_or_else(|| {
+            warn!("link {link}: its budget counts as spent, since {} is damaged or cannot be read", path.display());
+            Saved::unknown(bytes_per_day)
+        });
         let frame_bytes = spec.mtu.min(USUAL_MTU) + MAX_OVERHEAD_BYTES;
         let make = if spec.is_uplink() { Meter::of_uplink } else { Meter::new };
-        let meter = make(bytes_per_day, frame_bytes, saved.unwrap_or_default(), now);
+        let mut meter = make(bytes_per_day, frame_bytes, saved, now);
+        meter.note_boot(this_boot().id, now);
+        if spec.fetches() {
+            meter.allow_advances();
+        }
         let ((saves, requests), is_unsaved) = (channel(), Arc::new(AtomicBool::new(false)));
-        let (flag, (trying, first_try)) = (is_unsaved.clone(), channel());
-        let saver = thread::Builder::new().name("budget".into());
-        let saver = saver.spawn(move || save(path, link, requests, &flag, trying)).context("cannot start a thread")?;
+        let (flag, (tried, saver)) = (is_unsaved.clone(), channel());
+        let thread = thread::Builder::new().name("budget".into());
+        thread.spawn(move || save(path, link, requests, &flag, &tried)).context("cannot start a thread")?;
         let (probes, awaiting) = Default::default();
-        Ok(Some(Self { meter, probes, awaiting, saves, saver, is_unsaved, first_try: Some(first_try) }))
+        Ok(Some(Self { meter, probes, awaiting, saves, saver, is_unsaved, has_tried: false }))
     }
 
     /// Brings the meter up to date, has it saved if that is due, and returns what the link may carry.
@@ -98,8 +103,12 @@ impl Budget {
     /// Only the first save is waited for, since a fast link could spend the whole bucket before it had failed.
     fn save_if_due(&mut self) {
         if let Some(saved) = self.meter.take_save() {
+            let is_first = !std::mem::replace(&mut self.has_tried, true);
+            self.is_unsaved.fetch_or(is_first, Ordering::Relaxed);
             let _ = self.saves.send(saved);
-            let _ = self.first_try.take().map(|first_try| first_try.recv());
+            if is_first {
+                let _ = self.saver.recv_timeout(DISK_PATIENCE);
+            }
         }
         self.meter.note_saving(!self.is_unsaved.load(Ordering::Relaxed));
     }
@@ -125,23 +134,23 @@ impl Budget {
         }
     }
 
-    /// Saves the exact state, and waits for the disk.
-    pub fn close(mut self, now: Now) {
+    /// Saves the exact state, and waits so long for the disk.
+    pub fn close(mut self, now: Now, patience: Duration) {
         self.meter.advance(now);
         let _ = self.saves.send(self.meter.save());
         drop(self.saves);
-        let _ = self.saver.join();
+        while self.saver.recv_timeout(patience).is_ok() {}
     }
 }
 
 /// Writes the newest state that it has been sent. A full disk must not keep a revocation off the link, so a failure
 /// stops no urgent data and is tried again.
-fn save(path: PathBuf, link: String, requests: Receiver<Saved>, is_unsaved: &AtomicBool, trying: Sender<()>) {
-    let (mut pending, mut trying) = (requests.recv().ok(), Some(trying));
+fn save(path: PathBuf, link: String, requests: Receiver<Saved>, is_unsaved: &AtomicBool, tried: &Sender<()>) {
+    let (mut pending, mut tried) = (requests.recv().ok(), Some(tried));
     while let Some(saved) = requests.try_iter().last().or(pending) {
         let written = file::write(&path, &link, saved.clone());
         let was_unsaved = is_unsaved.swap(written.is_err(), Ordering::Relaxed);
-        drop(trying.take());
+        tried.take().inspect(|tried| _ = tried.send(()));
         let Err(error) = written else {
             pending = requests.recv().ok();
             continue;
@@ -163,6 +172,19 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_file_that_is_damaged_or_cannot_be_read_leaves_only_enough_for_a_small_revocation() {
+        let spec: LinkSpec = "udp://127.0.0.1:1?budget=1MB".parse().unwrap();
+        for is_readable in [true, false] {
+            let data = tempfile::tempdir().unwrap();
+            let path = file::path(data.path(), &spec.to_string());
+            keep_spares(data.path());
+            if is_readable { std::fs::write(path, "{") } else { std::fs::create_dir(path) }.unwrap();
+            let left = Budget::open(data.path(), &spec, Now::default()).unwrap().unwrap().meter.allowance();
+            assert_eq!((left.ordinary_bytes, left.urgent_bytes), (0, 35_000));
+        }
+    }
+
+    #[test]
     fn spending_that_could_not_be_saved_is_reported_and_saved_once_the_disk_allows() {
         let (data, spec) = (tempfile::tempdir().unwrap(), "udp://127.0.0.1:1?budget=1MB".parse().unwrap());
         let open = || Budget::open(data.path(), &spec, Now::default()).unwrap().unwrap();
@@ -178,7 +200,7 @@ mod tests {
             budget.save_if_due();
         }
         assert_eq!(open().meter.left_bytes(), 987_000, "a crash forfeits a hundredth");
-        budget.close(Now::default());
+        budget.close(Now::default(), Duration::MAX);
         assert_eq!(open().meter.left_bytes(), 997_000, "a clean stop forfeits nothing");
     }
 }

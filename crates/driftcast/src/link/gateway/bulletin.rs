@@ -31,14 +31,14 @@ pub struct Bulletin {
     pub heartbeat_serial: u16,
     /// What that was when each of the template's heartbeats came.
     pub heartbeat_serials: Vec<u16>,
-    /// When the node last got a new heartbeat of the issuer's.
-    pub heartbeat_at: Uptime,
+    /// The age of the issuer's heartbeat in microseconds, and when it had that age.
+    pub heartbeat_age: (u64, Uptime),
 }
 
 impl Bulletin {
     pub fn new(cookies: Cookies) -> Self {
         let (named, is_crowded, template, told, pushes, before, stocks) = Default::default();
-        let (heartbeat_serial, heartbeat_serials, heartbeat_at) = Default::default();
+        let (heartbeat_serial, heartbeat_serials, heartbeat_age) = Default::default();
         Self {
             cookies,
             named,
@@ -50,8 +50,12 @@ impl Bulletin {
             stocks,
             heartbeat_serial,
             heartbeat_serials,
-            heartbeat_at,
+            heartbeat_age,
         }
+    }
+
+    pub fn heartbeat_age_us(&self, now: Uptime) -> u64 {
+        self.heartbeat_age.0.saturating_add(now.since(self.heartbeat_age.1))
     }
 
     pub fn set_template(&mut self, template: Template) {

@@ -20,8 +20,6 @@ use super::visit::Pass;
 use crate::host::{self, Clock};
 use crate::link::datagram::{BATCH_DATAGRAMS, DatagramSocket, Inbox, Target};
 
-/// More threads than this would send faster than a 25 Gbit/s interface.
-const MAX_THREADS: usize = 8;
 /// Between two batches of a push a thread takes up to this many batches, so that a flood only slows the push.
 const RECEIVED_BATCHES: usize = 4;
 /// A thread naps once its socket is empty, since waking for each frame would cost more than answering it. The longer nap
@@ -65,7 +63,7 @@ impl Bell {
 impl Crew {
     /// From then on, only the crew may receive from `socket`.
     pub fn start(shared: &Arc<Shared>, socket: &DatagramSocket) -> io::Result<Self> {
-        let count = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);
+        let count = std::thread::available_parallelism().map_or(1, usize::from).min(shared.capacity.threads);
         let post = Post { queue: Mutex::default(), bell: Bell::new()?, must_stop: AtomicBool::new(false) };
         let mut crew = Self { post: post.into(), threads: Vec::new() };
         for socket in socket.share(count)? {

@@ -16,6 +16,7 @@ use super::visit::{Pass, Visit};
 use crate::link::control::Control;
 use crate::link::datagram::{self, DatagramSocket, Target};
 use crate::link::door::{Door, Limits, Verdict};
+use crate::link::seal::{self, Word};
 
 /// A sweep sends about this many datagrams at a time. A socket that counts as writable has room for them.
 const SWEEP_DATAGRAMS: usize = 32;
@@ -64,16 +65,24 @@ impl Desk {
             return Some(Pass::Peer);
         };
         let (mut shard, limits) = (shared.rows.shard_of(key), Limits::of_rate(self.now, self.rate_bps));
-        let Some((row, cohorts)) = shard.with_cohorts(key) else {
+        let known = shard.with_cohorts(key);
+        let has_row = known.is_some();
+        let opened = known.and_then(|(row, cohorts)| Some((row.habits, row.habits.seal.open(frame)?, row, cohorts)));
+        let Some((habits, frame, row, cohorts)) = opened else {
             let is_control = Control::parse(frame).is_some();
+            if has_row && !seal::is_knock(frame) {
+                self.counts.dropped_frames += 1;
+                return None;
+            }
             // Whoever wants to be served also polls or reports.
             if bulletin.is_crowded && !is_control && matches!(bulletin.template.read(frame), PeerFrame::Other) {
                 return Some(Pass::Stranger);
             }
             let rate_bps = if self.is_pressed { self.rate_bps.min(PRESSED_RATE_BPS) } else { self.rate_bps };
             match door.judge(&Limits::of_rate(self.now, rate_bps), &bulletin.cookies, from.0, frame) {
-                Verdict::Admit { round_trip_us } => {
-                    self.counts.evicted_peers += u64::from(admit(&mut shard, key, bulletin, self.now, round_trip_us));
+                Verdict::Admit { round_trip_us, word } => {
+                    let has_evicted = admit(&mut shard, key, bulletin, self.now, round_trip_us, word);
+                    self.counts.evicted_peers += u64::from(has_evicted);
                 }
                 Verdict::Challenge(challenge) => outbox.write(from, |out| challenge.write(out)),
                 Verdict::Refuse => self.counts.dropped_frames += 1,
@@ -84,11 +93,9 @@ impl Desk {
         let digests = bulletin.template.digests.as_ref();
         let asks = digests.is_some_and(|digests| cohorts.hear(&mut row.cohort, digests, frame));
         let is_poll = || matches!(Control::parse(frame), Some(Control::Poll { .. } | Control::Keepalive { .. }));
-        if self.is_pressed && row.was_heard_this_second(self.now) && row.seat != Seat::Linked && is_poll() {
-            return None;
-        }
-        let (habits, free_at) = (row.habits, self.free_at);
-        let pass = Visit { shared, bulletin, door, limits, free_at, outbox, target: from, row }.take(frame, asks);
+        let is_shed = self.is_pressed && row.was_heard_this_second(self.now) && row.seat != Seat::Linked && is_poll();
+        let mut visit = Visit { shared, bulletin, door, limits, free_at: self.free_at, outbox, target: from, row };
+        let pass = if is_shed { None } else { visit.take(frame, asks) };
         if row.habits != habits {
             (row.is_saved, shard.has_unsaved) = (false, true);
         }
@@ -170,8 +177,21 @@ impl Desk {
 }
 
 /// A newcomer says what it lacks, so it is owed no push. Returns whether another row had to give way.
-fn admit(shard: &mut Shard, key: Key, bulletin: &Bulletin, now: Uptime, round_trip_us: u64) -> bool {
+fn admit(
+    shard: &mut Shard,
+    key: Key,
+    bulletin: &Bulletin,
+    now: Uptime,
+    round_trip_us: u64,
+    word: Option<Word>,
+) -> bool {
+    if let Some(row) = shard.get(key) {
+        row.habits.seal.hear_echo(word);
+        (row.is_saved, shard.has_unsaved) = (false, true);
+        return false;
+    }
     let mut row = Row::new(key, Habits::default(), now);
+    row.habits.seal.hear_echo(word);
     (row.done, row.heartbeats) = (bulletin.bits(), bulletin.heartbeat_serial);
     row.note_round_trip(round_trip_us);
     shard.insert(row)

@@ -54,8 +54,8 @@ impl Editor {
         }
     }
 
-    /// Returns whether it has started a push. `heartbeat_at` is when the node last got a new heartbeat.
-    pub fn edit(&mut self, node: &mut Node, now: Uptime, heartbeat_at: Uptime, shared: &Shared) -> bool {
+    /// Returns whether it has started a push.
+    pub fn edit(&mut self, node: &mut Node, now: Uptime, shared: &Shared) -> bool {
         let changes = node.changes();
         let is_due = self.due_at.is_some_and(|at| at <= now);
         let old = shared.bulletin().pushes.iter().take_while(|push| now.since(push.began) >= PUSH_LIFE_US).count();
@@ -64,7 +64,8 @@ impl Editor {
         if self.changes.replace(changes) == Some(changes) && !is_due && over == 0 {
             return false;
         }
-        let mut bulletin = Bulletin { heartbeat_at, ..Bulletin::clone(&shared.bulletin()) };
+        let heartbeat_age = (node.heartbeat_age_us(now), now);
+        let mut bulletin = Bulletin { heartbeat_age, ..Bulletin::clone(&shared.bulletin()) };
         bulletin.set_template(node.template());
         let untold = if shared.rows.count() > 0 { node.untold(&self.told) } else { Vec::new() };
         let lacked = || untold.iter().filter_map(|untold| Some(untold.lack?.0)).take(MAX_STOCKS);

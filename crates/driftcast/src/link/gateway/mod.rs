@@ -12,6 +12,7 @@ mod editor;
 mod outbox;
 mod places;
 mod push;
+mod register;
 mod row;
 mod rows;
 pub mod saved;
@@ -37,13 +38,15 @@ pub use self::crew::Crew;
 pub use self::desk::Desk;
 pub use self::editions::Editions;
 pub use self::editor::Editor;
+pub(super) use self::register::Register;
+pub(super) use self::row::Habits;
 use self::row::{SILENT_BYTES, Seat};
-pub use self::rows::MAX_ROWS;
 use self::rows::SHARDS;
 use self::saver::Saver;
 use self::seats::Seats;
-pub use self::shared::{MAX_LINKS, Shared};
+pub use self::shared::Shared;
 pub use self::visit::{Guest, Parting, Pass};
+pub use super::capacity::MAX_ROWS;
 use super::cookie::Cookies;
 use super::datagram::DatagramSocket;
 pub use super::datagram::Target;
@@ -57,6 +60,8 @@ const LEAST_RATE_BPS: u64 = 1_000_000;
 const SHARDS_A_SECOND: usize = SHARDS / 8;
 /// When the socket has no room for a push, the node's thread looks again this soon.
 const FULL_SOCKET_US: u64 = 2_000;
+/// How far the age that the desks give for the heartbeat may be from the node's.
+const AGE_ERROR_US: u64 = 1_000_000;
 
 pub(super) struct Gateway {
     shared: Arc<Shared>,
@@ -74,6 +79,12 @@ pub(super) struct Gateway {
     next_shard: usize,
 }
 
+fn shared_for(wiring: &Wiring, cookies: Cookies) -> Arc<Shared> {
+    let &LinkSpec { rate_bps, mtu, .. } = wiring.spec();
+    let config = LinkConfig { kind: LinkKind::Wire, rate_bps, mtu, frame_overhead: 0 };
+    Arc::new(Shared::new(config, Bulletin::new(cookies), wiring.node().memory_limit_bytes()))
+}
+
 impl Gateway {
     /// Whether such a link keeps its idle guests as rows. A budget's rules need a link for each.
     pub fn suits(spec: &LinkSpec) -> bool {
@@ -81,14 +92,12 @@ impl Gateway {
     }
 
     pub fn new(wiring: &mut Wiring, cookies: Cookies, data: &std::path::Path) -> Self {
-        let &LinkSpec { rate_bps, mtu, .. } = wiring.spec();
-        let config = LinkConfig { kind: LinkKind::Wire, rate_bps, mtu, frame_overhead: 0 };
-        let shared = Arc::new(Shared::new(config, Bulletin::new(cookies)));
-        let (now, heartbeat_at) = (wiring.now.uptime, wiring.heartbeat_at());
+        let shared = shared_for(wiring, cookies);
+        let now = wiring.now.uptime;
         let saver = (!wiring.node().is_issuers()).then(|| Saver::new(data, wiring.spec().label()));
         let told = saver.as_ref().and_then(|saver| saver.load(&shared, now));
         let mut editor = Editor::new(told.unwrap_or_else(|| wiring.node().told()), &shared);
-        editor.edit(wiring.node_mut(), now, heartbeat_at, &shared);
+        editor.edit(wiring.node_mut(), now, &shared);
         Self {
             desk: Desk::new(shared.clone(), 1),
             shared,
@@ -112,6 +121,9 @@ impl Gateway {
         named: BTreeSet<SocketAddr>,
     ) -> io::Result<()> {
         let (shared, bulletin, now) = (&self.shared, self.shared.bulletin(), wiring.now);
+        let most = wiring.most_guests();
+        shared.most_links.store(most.links, Ordering::Relaxed);
+        wiring.counts().evicted_peers += shared.rows.limit_to(most.rows) as u64;
         let is_crowded = self.rows() > FEW_ROWS;
         if named != bulletin.named || is_crowded != bulletin.is_crowded || !cookies.has_key_of(&bulletin.cookies) {
             let new: Vec<_> = named.difference(&bulletin.named).copied().collect();
@@ -119,6 +131,11 @@ impl Gateway {
             // A named peer comes in as a guest if its name has yet to be looked up.
             let keys = new.into_iter().flat_map(|address| shared.rows.places.keys_of(address));
             keys.for_each(|key| shared.rows.shard_of(key).remove(key));
+        }
+        // A clock that is set changes the heartbeat's age, and is no news to the node.
+        let heartbeat_age = (wiring.heartbeat_age_us(), now.uptime);
+        if heartbeat_age.0.abs_diff(bulletin.heartbeat_age_us(now.uptime)) > AGE_ERROR_US {
+            shared.publish(Bulletin { heartbeat_age, ..Bulletin::clone(&shared.bulletin()) });
         }
         (0..SHARDS_A_SECOND).for_each(|step| shared.rows.shard(self.next_shard + step).remove_lapsed(now.uptime));
         self.next_shard = (self.next_shard + SHARDS_A_SECOND) % SHARDS;
@@ -132,9 +149,8 @@ impl Gateway {
     /// Follows the node, and sends what is due unless a crew does. Call it in each turn of the node's thread.
     pub fn wake(&mut self, wiring: &mut Wiring, socket: &DatagramSocket) {
         let (now, serial) = (wiring.now.uptime, self.shared.bulletin().heartbeat_serial);
-        let heartbeat_at = wiring.heartbeat_at();
         self.saver.iter_mut().for_each(|saver| saver.follow(wiring.node()));
-        if self.editor.edit(wiring.node_mut(), now, heartbeat_at, &self.shared) {
+        if self.editor.edit(wiring.node_mut(), now, &self.shared) {
             self.crew.iter().for_each(Crew::wake);
         }
         if serial != self.shared.bulletin().heartbeat_serial && (1..=FEW_ROWS).contains(&self.rows()) {
@@ -240,7 +256,9 @@ impl Gateway {
             row.count_unanswered(if is_silent { SILENT_BYTES.into() } else { 0 });
             row.habits.holds_back &= !is_idle;
             self.shared.owes_edition.fetch_or(row.subscriber.is_some_and(|it| it.is_owed), Ordering::Relaxed);
-            path.mtu.inspect(|&mtu| (row.habits.mtu, row.is_narrowed) = (mtu as u16, is_narrowed));
+            // A link that had no report from its guest does not know the guest's own limit.
+            let most = if row.is_narrowed { u16::MAX } else { row.habits.mtu };
+            path.mtu.inspect(|&mtu| (row.habits.mtu, row.is_narrowed) = (most.min(mtu as u16), is_narrowed));
             path.round_trip_us.inspect(|&round_trip_us| row.note_round_trip(round_trip_us));
         });
     }

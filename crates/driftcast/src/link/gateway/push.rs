@@ -58,7 +58,7 @@ impl Push {
         1 << self.slot
     }
 
-    /// The frames for such a guest, or none if its path cannot take them.
+    /// The frames for such a guest, or none if its path or its rate cannot take them.
     pub fn frames_for(&self, habits: Habits) -> &[Vec<u8>] {
         let audience = match habits {
             Habits { acknowledges: false, .. } => Audience::Earlier,
@@ -66,7 +66,11 @@ impl Push {
             _ => Audience::Unmetered,
         };
         let frames = &self.forms[audience as usize];
-        if frames.iter().all(|frame| frame.len() + control::PUSH_BYTES <= habits.mtu.into()) { frames } else { &[] }
+        let lens = || frames.iter().map(|frame| frame.len() + control::PUSH_BYTES);
+        // The first rounds are a second apart. A link could not send a lone frame more slowly.
+        let bits: u64 = lens().map(|len| 8 * (len + control::HEADER_BYTES) as u64).sum();
+        let fits_rate = frames.len() == 1 || bits <= habits.rate_bps();
+        if fits_rate && lens().all(|len| len <= habits.mtu.into()) { frames } else { &[] }
     }
 
     /// Only someone who hears that address can know it.
@@ -125,7 +129,7 @@ pub fn pack<'a>(items: impl Iterator<Item = Item<'a>>, mtu: usize) -> Vec<(Traff
 fn joined(first: &[Vec<u8>], mut second: &[Vec<u8>], mtu: usize) -> Vec<Vec<u8>> {
     let mut frames = first.to_vec();
     if let Some((last, next)) = frames.last_mut().zip(second.first())
-        && last.len() + next.len() <= mtu
+        && wire::can_join(last, next, mtu)
         && wire::parts(last).all(|part| matches!(part, Part::Head(_) | Part::Piece(_)))
     {
         last.extend(next);
@@ -139,7 +143,7 @@ fn joined(first: &[Vec<u8>], mut second: &[Vec<u8>], mtu: usize) -> Vec<Vec<u8>>
 fn with_symbols(mut frames: Vec<Vec<u8>>, stock: &Stock, leaves: Range<u32>, mtu: usize) -> Option<Vec<Vec<u8>>> {
     if let Some(last) = frames.last_mut() {
         let (len, mut rest) = (last.len(), leaves.clone());
-        if stock.write(&mut rest, mtu, last) && rest.is_empty() {
+        if stock.write(&mut rest, mtu, last) && rest.is_empty() && wire::fits(last, mtu) {
             return Some(frames);
         }
         last.truncate(len);

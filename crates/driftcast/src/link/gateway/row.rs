@@ -1,18 +1,24 @@
 //! All that a gateway keeps of one guest. It has no identity and no history.
 
-use driftcast_core::Uptime;
 use driftcast_core::node::{SUBSCRIPTION_US, Traffic};
+use driftcast_core::wire::PeerState;
+use driftcast_core::{MIN_MTU, Uptime};
 use serde::{Deserialize, Serialize};
 
 use super::places::Key;
 use crate::link::cohorts::Cohort;
 use crate::link::control::{self, Terms};
+use crate::link::seal::Seal;
 
 /// A metered guest that has left this much unanswered is *silent*. It may pay for what goes to a port that it has left.
 pub const SILENT_BYTES: u16 = 3_000;
 /// It is then called as promptly as any other for this many bytes more.
 const PROMPT_CALL_BYTES: u16 = 1_000;
 const MINUTE_US: u64 = 60_000_000;
+/// The row of a guest whose keepalive is overdue is saved again after each silence of this length.
+const SILENCE_STEP_US: u64 = 32_000_000;
+/// A guest that has not stated its limits is called with the answers to this many polls, since a call may be lost.
+const FIRST_CALLS: u8 = 3;
 
 /// Whether a guest also has a link in the node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,6 +52,18 @@ pub struct Habits {
     pub is_metered: bool,
     /// Whether its budget admits only what is urgent.
     pub holds_back: bool,
+    /// The file has this and the next two beside the rest, since the files of earlier releases lack them.
+    #[serde(skip)]
+    pub seal: Seal,
+    /// The leading zeros of its rate in bits a second, or 0 if it has stated none.
+    #[serde(skip)]
+    pub slowness: u8,
+    /// For how many steps it has been silent, or 0 until its keepalive is overdue.
+    #[serde(skip)]
+    pub silent_steps: u8,
+    /// How often it has been called to state its limits.
+    #[serde(skip)]
+    pub calls: u8,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -55,7 +73,8 @@ pub struct Row {
     pub seat: Seat,
     pub cohort: Cohort,
     pub subscriber: Option<Subscriber>,
-    heard_s: u32,
+    /// It is negative if that was before the uptime began.
+    heard_s: i32,
     /// The count that answers its polls.
     pub received_bytes: u32,
     /// In milliseconds, or 0 if it is unknown.
@@ -79,7 +98,18 @@ pub struct Row {
 
 impl Default for Habits {
     fn default() -> Self {
-        Self { pause_s: 0, mtu: u16::MAX, acknowledges: false, is_quiet: false, is_metered: false, holds_back: false }
+        Self {
+            pause_s: 0,
+            mtu: u16::MAX,
+            acknowledges: false,
+            is_quiet: false,
+            is_metered: false,
+            holds_back: false,
+            seal: Seal::None,
+            slowness: 0,
+            silent_steps: 0,
+            calls: 0,
+        }
     }
 }
 
@@ -87,6 +117,34 @@ impl Habits {
     pub fn hear(&mut self, terms: Terms) {
         (self.pause_s, self.acknowledges, self.is_quiet) = ((terms.pause_us / 1_000_000) as u16, true, terms.is_quiet);
         self.is_metered = terms.is_metered;
+    }
+
+    /// Takes the frame size and the rate from a report. Only a greeting raises the size, which a link may have lowered.
+    pub fn hear_limits(&mut self, state: &PeerState) {
+        let mtu = u16::try_from(state.mtu).unwrap_or(u16::MAX).max(MIN_MTU as u16);
+        self.mtu = if state.echo.is_none() { mtu } else { mtu.min(self.mtu) };
+        self.slowness = state.rate_bps.leading_zeros().max(1) as u8;
+    }
+
+    /// Whether to call it now, to learn its limits.
+    pub fn take_call(&mut self) -> bool {
+        let is_due = self.slowness == 0 && self.calls < FIRST_CALLS;
+        self.calls += u8::from(is_due);
+        is_due
+    }
+
+    /// Its rate, rounded down to a power of two.
+    pub fn rate_bps(&self) -> u64 {
+        (1u64 << 63).unbounded_shr(self.slowness.into())
+    }
+
+    /// Returns whether that has changed anything.
+    pub fn note_silence(&mut self, silent_us: u64) -> bool {
+        let is_overdue = silent_us > self.pause_us().max(control::USUAL_PAUSE_US) + SILENCE_STEP_US;
+        let steps = if is_overdue { (silent_us / SILENCE_STEP_US).try_into().unwrap_or(u8::MAX) } else { 0 };
+        let before = self.silent_steps;
+        self.silent_steps = steps.max(before);
+        steps > before
     }
 
     pub fn pause_us(&self) -> u64 {
@@ -102,7 +160,7 @@ impl Row {
             seat: Seat::Idle,
             cohort: Cohort::default(),
             subscriber: None,
-            heard_s: seconds(now),
+            heard_s: seconds(now) - i32::from(habits.silent_steps) * (SILENCE_STEP_US / 1_000_000) as i32,
             received_bytes: 0,
             round_trip_ms: 0,
             unanswered_bytes: 0,
@@ -124,7 +182,7 @@ impl Row {
     }
 
     pub fn note_heard(&mut self, now: Uptime) {
-        (self.heard_s, self.unanswered_bytes) = (seconds(now), 0);
+        (self.heard_s, self.unanswered_bytes, self.habits.silent_steps) = (seconds(now), 0, 0);
         // A row that is not heard lapses long before the minutes wrap.
         self.subscriber.take_if(|it| u64::from(minute(now).wrapping_sub(it.minute)) * MINUTE_US > SUBSCRIPTION_US);
     }
@@ -154,8 +212,12 @@ impl Row {
         self.heard_s == seconds(now)
     }
 
+    pub fn silent_us(&self, now: Uptime) -> u64 {
+        u64::try_from(seconds(now) - self.heard_s).unwrap_or(0) * 1_000_000
+    }
+
     pub fn has_lapsed(&self, now: Uptime) -> bool {
-        u64::from(seconds(now).saturating_sub(self.heard_s)) * 1_000_000 > control::lease_us(self.habits.pause_us())
+        self.silent_us(now) > control::lease_us(self.habits.pause_us())
     }
 
     pub fn round_trip_us(&self) -> Option<u64> {
@@ -167,8 +229,8 @@ impl Row {
     }
 }
 
-fn seconds(now: Uptime) -> u32 {
-    (now.0 / 1_000_000) as u32
+fn seconds(now: Uptime) -> i32 {
+    (now.0 / 1_000_000) as i32
 }
 
 fn minute(now: Uptime) -> u8 {

@@ -15,8 +15,6 @@ use crate::link::cohorts::{Claims, Cohorts};
 use crate::link::datagram::host_of;
 
 pub const SHARDS: usize = 64;
-const SHARD_ROWS: usize = 32_768;
-pub const MAX_ROWS: usize = SHARDS * SHARD_ROWS;
 /// A full shard looks among this many rows for the host that has the most.
 const SAMPLE_ROWS: usize = 64;
 
@@ -29,6 +27,7 @@ pub struct Rows {
 #[derive(Default)]
 pub struct Shard {
     rows: Vec<Row>,
+    most_rows: usize,
     /// The place in `rows` of each key.
     index: HashTable<u16>,
     hasher: RandomState,
@@ -37,14 +36,13 @@ pub struct Shard {
     pub has_unsaved: bool,
 }
 
-impl Default for Rows {
-    fn default() -> Self {
-        let shards = std::iter::repeat_with(Mutex::default).take(SHARDS).collect();
+impl Rows {
+    pub fn new(most_rows: usize) -> Self {
+        let shard = || Mutex::new(Shard { most_rows: most_rows.div_ceil(SHARDS), ..Shard::default() });
+        let shards = std::iter::repeat_with(shard).take(SHARDS).collect();
         Self { places: Places::default(), shards, hasher: RandomState::new() }
     }
-}
 
-impl Rows {
     pub fn shard(&self, number: usize) -> MutexGuard<'_, Shard> {
         locked(&self.shards[number % SHARDS])
     }
@@ -60,6 +58,11 @@ impl Rows {
 
     pub fn add_claims(&self, claims: &mut Claims) {
         self.shards().for_each(|shard| shard.cohorts.add_to(claims, shard.rows.len()));
+    }
+
+    /// Changes how many rows it may hold, and returns how many had to give way.
+    pub fn limit_to(&self, most_rows: usize) -> usize {
+        self.shards().map(|mut shard| shard.limit_to(most_rows.div_ceil(SHARDS).max(1))).sum()
     }
 
     pub fn count(&self) -> usize {
@@ -89,9 +92,13 @@ impl Shard {
     /// Adds a row in place of any with its key. Returns whether another had to give way.
     pub fn insert(&mut self, row: Row) -> bool {
         self.remove(row.key);
-        let is_full = self.rows.len() == SHARD_ROWS;
+        let is_full = self.rows.len() == self.most_rows;
         if is_full {
             self.remove_at(self.most_crowded());
+        }
+        if self.rows.len() == self.rows.capacity() {
+            // Doubling alone could set aside twice what the limit allows.
+            self.rows.reserve_exact(self.rows.len().clamp(1, self.most_rows - self.rows.len()));
         }
         self.rows.push(row);
         let hash_at = |&place: &u16| self.hasher.hash_one(self.rows[usize::from(place)].key);
@@ -104,12 +111,36 @@ impl Shard {
         self.place_of(key).inspect(|&place| self.remove_at(place));
     }
 
+    /// It also has the silence of the others saved, so that a restart does not renew their leases.
     pub fn remove_lapsed(&mut self, now: Uptime) {
+        let mut has_unsaved = self.has_unsaved;
+        self.retain(|row| {
+            if row.habits.note_silence(row.silent_us(now)) {
+                (row.is_saved, has_unsaved) = (false, true);
+            }
+            !row.has_lapsed(now)
+        });
+        self.has_unsaved = has_unsaved;
+    }
+
+    pub fn retain(&mut self, mut stays: impl FnMut(&mut Row) -> bool) {
         for place in (0..self.rows.len()).rev() {
-            if self.rows[place].has_lapsed(now) {
+            if !stays(&mut self.rows[place]) {
                 self.remove_at(place);
             }
         }
+    }
+
+    fn limit_to(&mut self, most_rows: usize) -> usize {
+        let excess = self.rows.len().saturating_sub(most_rows);
+        (0..excess).for_each(|_| self.remove_at(self.most_crowded()));
+        self.most_rows = most_rows;
+        // A limit that wavers must not have the rows copied every second.
+        if self.rows.capacity() > most_rows + most_rows / 8 {
+            self.rows.shrink_to(most_rows);
+            self.index.shrink_to(most_rows, |&place| self.hasher.hash_one(self.rows[usize::from(place)].key));
+        }
+        excess
     }
 
     fn remove_at(&mut self, place: usize) {

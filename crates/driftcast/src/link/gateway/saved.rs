@@ -12,21 +12,27 @@ use serde::{Deserialize, Serialize};
 
 use super::places::Place;
 use super::row::{Habits, Row};
-use super::rows::{MAX_ROWS, Rows};
+use super::rows::Rows;
+use crate::link::capacity::MAX_ROWS;
+use crate::link::seal::Seal;
 
 /// The most that a row takes in the file.
-pub const ROW_BYTES: u64 = 32;
+pub const ROW_BYTES: u64 = 36;
 /// The most that the record of what has been told takes.
 pub const TOLD_BYTES: u64 = 12_000;
 /// No more is read or written.
 pub const MAX_FILE_BYTES: u64 = 2 * MAX_ROWS as u64 * ROW_BYTES;
 
 type Sum = [u8; 8];
+type Saved<T> = BTreeMap<Place, Vec<(IpAddr, u16, T)>>;
 
 #[derive(Serialize, Deserialize)]
 enum Record {
     Told(Told),
-    Rows(BTreeMap<Place, Vec<(IpAddr, u16, Habits)>>),
+    /// Only earlier releases write it.
+    Rows(Saved<Habits>),
+    /// Each has its seal, its slowness and its steps of silence.
+    SealedRows(Saved<(Habits, Seal, u8, u8)>),
 }
 
 impl Record {
@@ -60,32 +66,44 @@ pub fn write(rows: &Rows, told: Option<&Told>, is_whole: bool) -> Vec<u8> {
         drop(shard);
         let mut places = BTreeMap::<_, Vec<_>>::new();
         for (key, habits) in due {
-            let saved = (key.address().ip().to_canonical(), key.address().port(), habits);
+            let saved = (
+                key.address().ip().to_canonical(),
+                key.address().port(),
+                (habits, habits.seal, habits.slowness, habits.silent_steps),
+            );
             places.entry(rows.places.place(key)).or_default().push(saved);
         }
         if !places.is_empty() {
-            Record::Rows(places).append_to(&mut out);
+            Record::SealedRows(places).append_to(&mut out);
         }
     }
     out
 }
 
-/// Adds the rows of the records before the first that is damaged, as if each had just been heard. Returns what they had
-/// been told.
+/// Adds the rows of the records before the first that is damaged, and returns what they had been told. The time for which
+/// the gateway was stopped is no silence of theirs.
 pub fn read(mut bytes: &[u8], rows: &Rows, now: Uptime) -> Option<Told> {
     let mut told = None;
     while let Some(record) = Record::take(&mut bytes) {
         match record {
             Record::Told(later) => told = Some(later),
-            Record::Rows(places) => {
-                for (place, saved) in places {
-                    let keyed = |(ip, port, habits)| Some((rows.places.key(place.target(ip, port))?, habits));
-                    for (key, habits) in saved.into_iter().filter_map(keyed) {
-                        rows.shard_of(key).insert(Row::new(key, habits, now));
-                    }
-                }
-            }
+            Record::Rows(places) => restore(places, |habits| habits, rows, now),
+            Record::SealedRows(places) => restore(
+                places,
+                |(habits, seal, slowness, silent_steps)| Habits { seal, slowness, silent_steps, ..habits },
+                rows,
+                now,
+            ),
         }
     }
     told
+}
+
+fn restore<T>(places: Saved<T>, habits_of: fn(T) -> Habits, rows: &Rows, now: Uptime) {
+    for (place, saved) in places {
+        let keyed = |(ip, port, kept)| Some((rows.places.key(place.target(ip, port))?, habits_of(kept)));
+        for (key, habits) in saved.into_iter().filter_map(keyed) {
+            rows.shard_of(key).insert(Row::new(key, habits, now));
+        }
+    }
 }

@@ -6,7 +6,6 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
-use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use driftcast_core::node::{Node, Told};
@@ -18,6 +17,7 @@ use tracing::warn;
 use super::saved::{self, MAX_FILE_BYTES, ROW_BYTES, TOLD_BYTES};
 use super::shared::Shared;
 use crate::host;
+use crate::link::DISK_PATIENCE;
 
 /// The file is written afresh this often, which drops the rows that have lapsed.
 const REWRITE_PERIOD: Duration = Duration::from_secs(300);
@@ -32,8 +32,8 @@ pub struct Saver {
     /// For how many rows room has been asked, and the bytes that the last order allowed.
     asked_rows: u64,
     room_bytes: u64,
-    /// Each order has the thread save what is new, within so many bytes.
-    thread: Option<(SyncSender<u64>, JoinHandle<()>)>,
+    /// Each order has the thread save what is new, within so many bytes. The receiver hangs up when the thread ends.
+    thread: Option<(SyncSender<u64>, Receiver<()>)>,
 }
 
 impl Saver {
@@ -53,20 +53,29 @@ impl Saver {
         told
     }
 
+    pub fn has_begun(&self) -> bool {
+        self.thread.is_some()
+    }
+
     /// Has what is new saved. Call it every second.
     pub fn maintain(&mut self, node: &mut Node, now: Now, shared: &Arc<Shared>) -> io::Result<()> {
         // Room that is asked for now is used only at the next call, by when the node has freed it.
         self.room_bytes = node.room_of(&self.link);
         let rows = shared.rows.count() as u64;
         if rows * 5 / 4 > self.asked_rows || (2 * rows).max(LEAST_ROWS) < self.asked_rows {
-            self.asked_rows = (rows * 3 / 2).max(LEAST_ROWS);
+            self.asked_rows = (rows * 4 / 3).max(LEAST_ROWS);
             node.ask_for_room(now, &self.link, TOLD_BYTES + self.asked_rows * ROW_BYTES);
         }
         match &self.thread {
             Some((orders, _)) => _ = orders.try_send(self.room_bytes),
             None if rows > 0 => {
                 let ((orders, ordered), path, shared) = (sync_channel(1), self.path.clone(), shared.clone());
-                self.thread = Some((orders, host::thread("guests").spawn(move || run(&path, &shared, ordered))?));
+                let (running, ended) = sync_channel(0);
+                host::thread("guests").spawn(move || {
+                    run(&path, &shared, ordered);
+                    drop(running);
+                })?;
+                self.thread = Some((orders, ended));
             }
             None => {}
         }
@@ -85,10 +94,11 @@ impl Saver {
 
 impl Drop for Saver {
     fn drop(&mut self) {
-        if let Some((orders, thread)) = self.thread.take().filter(|_| self.room_bytes > 0) {
-            let _ = orders.send(self.room_bytes);
+        if let Some((orders, ended)) = self.thread.take().filter(|_| self.room_bytes > 0) {
+            // An order that is still waiting does as well.
+            let _ = orders.try_send(self.room_bytes);
             drop(orders);
-            let _ = thread.join();
+            let _ = ended.recv_timeout(DISK_PATIENCE);
         }
     }
 }

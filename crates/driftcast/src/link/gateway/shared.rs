@@ -9,13 +9,12 @@ use driftcast_store::locked;
 use super::bulletin::Bulletin;
 use super::rows::Rows;
 use super::sweeps::Sweeps;
-
-/// The most guests that have a link in the node at one time.
-pub const MAX_LINKS: usize = 16_384;
+use crate::link::capacity::Capacity;
 
 pub struct Shared {
     /// The link's own rate and largest frame.
     pub config: LinkConfig,
+    pub(super) capacity: Capacity,
     pub rows: Rows,
     pub sweeps: Mutex<Sweeps>,
     /// What the link's accounts have yet to be told.
@@ -26,6 +25,7 @@ pub struct Shared {
     pub owes_edition: AtomicBool,
     /// How many guests have a link.
     pub links: AtomicUsize,
+    pub(super) most_links: AtomicUsize,
     /// Whether a row has begun to wait for a link since the last search: for something else, or something urgent.
     has_waiting: [AtomicBool; 2],
     bulletin: Mutex<Arc<Bulletin>>,
@@ -55,10 +55,25 @@ impl Counts {
 }
 
 impl Shared {
-    pub fn new(config: LinkConfig, bulletin: Bulletin) -> Self {
-        let (rows, sweeps, counts, subscribed, owes_edition, links, has_waiting) = Default::default();
+    pub fn new(config: LinkConfig, bulletin: Bulletin, memory_limit_bytes: u64) -> Self {
+        let capacity = Capacity::within(memory_limit_bytes);
+        let rows = Rows::new(capacity.rows);
+        let (sweeps, counts, subscribed, owes_edition, links, has_waiting) = Default::default();
         let bulletin = Mutex::new(bulletin.into());
-        Self { config, rows, sweeps, counts, subscribed, owes_edition, links, has_waiting, bulletin }
+        let most_links = capacity.links.into();
+        Self {
+            config,
+            capacity,
+            most_links,
+            rows,
+            sweeps,
+            counts,
+            subscribed,
+            owes_edition,
+            links,
+            has_waiting,
+            bulletin,
+        }
     }
 
     pub fn bulletin(&self) -> Arc<Bulletin> {

@@ -5,14 +5,14 @@ use std::sync::atomic::Ordering;
 
 use driftcast_core::node::{Path, PeerFrame, PeerReport, Stock, Traffic};
 use driftcast_core::wire::{self, Part};
-use driftcast_core::{MIN_MTU, Uptime, Version};
+use driftcast_core::{Uptime, Version};
 use driftcast_store::locked;
 
 use super::bulletin::Bulletin;
 use super::outbox::Outbox;
 use super::push::{self, Push};
 use super::row::{Habits, Row, Seat};
-use super::shared::{MAX_LINKS, Shared};
+use super::shared::Shared;
 use crate::link::control::{self, Control, Digest, Terms, Token};
 use crate::link::datagram::{self, Target};
 use crate::link::door::{Door, Limits};
@@ -96,15 +96,26 @@ impl Visit<'_> {
     pub fn take(&mut self, frame: &[u8], asks: bool) -> Option<Pass> {
         let control = Control::parse(frame);
         let follows_keepalive = std::mem::take(&mut self.row.has_just_kept_alive);
-        self.row.note_heard(self.limits.now);
+        // A truck that has just started sends its greeting straight after its first keepalive.
+        let may_greet = !self.row.habits.acknowledges && !self.row.habits.seal.is_agreed();
+        if !self.row.habits.seal.is_bare(frame) {
+            self.row.note_heard(self.limits.now);
+        }
         match control {
             Some(Control::Ack { token, digest }) => return self.take_ack(&token, digest),
-            Some(Control::Keepalive { terms, .. }) => {
+            Some(Control::Keepalive { id, terms }) => {
                 self.row.habits.hear(terms);
+                // The row draws the word even if its link is to offer it.
+                self.row.habits.seal.offer(id);
                 self.row.has_just_kept_alive = true;
             }
             Some(_) => {}
-            None => self.row.received_bytes = control::count_frame(self.row.received_bytes, frame.len()),
+            None => {
+                self.row.received_bytes = control::count_frame(self.row.received_bytes, frame.len());
+                if let Some(Part::PeerState(state)) = wire::parts(frame).find(|part| !matches!(part, Part::Skipped)) {
+                    self.row.habits.hear_limits(&state);
+                }
+            }
         }
         // A guest that has a link is noted too, since its subscription must outlast the link.
         let is_subscription = control.is_none() && self.note_subscription(frame);
@@ -114,10 +125,14 @@ impl Visit<'_> {
             }
             Some(Control::Poll { id, .. }) => {
                 self.answer_poll(id, None, asks);
+                self.call_if_unknown();
                 None
             }
             Some(Control::Keepalive { id, terms }) => {
                 self.answer_poll(id, Some(terms), asks);
+                if !may_greet {
+                    self.call_if_unknown();
+                }
                 self.compare(terms.digest, Traffic::Ordinary).map(Pass::Open)
             }
             Some(_) => None,
@@ -135,13 +150,18 @@ impl Visit<'_> {
     pub fn push(&mut self, push: &Push, is_full: bool) {
         let frames = if is_full && !self.row.is_silent() { push.frames_for(self.row.habits) } else { &[] };
         let (token, count) = (self.row.habits.acknowledges.then(|| push.token(self.target.0)), frames.len().max(1));
-        let before_bytes = self.outbox.wire_bytes;
+        let (before_bytes, mtu) = (self.outbox.wire_bytes, self.mtu());
         for index in 0..count {
             self.outbox.write(self.target, |out| {
+                let start = out.len();
                 token.inspect(|&token| Control::Push { token, index: index as u8, count: count as u8 }.write(out));
                 match frames.get(index) {
                     Some(frame) => out.extend_from_slice(frame),
                     None => self.bulletin.template.write_call(&self.shared.config, out),
+                }
+                let trailer = self.row.habits.seal.trailer(&out[start..]);
+                if out.len() - start + trailer.len() <= mtu {
+                    out.extend(trailer);
                 }
             });
         }
@@ -168,16 +188,36 @@ impl Visit<'_> {
     }
 
     fn answer_poll(&mut self, id: u32, terms: Option<Terms>, asks: bool) {
-        let (bulletin, mut answer) = (self.bulletin, Control::Report { id, received_bytes: self.row.received_bytes });
+        let (bulletin, received_bytes) = (self.bulletin, self.row.received_bytes);
+        let mut answer = Control::Report { id: self.row.habits.seal.reply_id(id), received_bytes };
         let asked = terms.and_then(|terms| terms.heartbeat_after);
         let lacks = asked.is_some_and(|after| bulletin.template.heartbeat_counter().0 > after);
-        let mut frames = self.heartbeat_frames(lacks, false);
+        // Only its delegates confirm a delegated class, so their heartbeats go with the one that was asked for.
+        let mut frames = match lacks && self.row.habits.is_quiet {
+            true => self.frames_of_heartbeats(|_| true),
+            false => self.heartbeat_frames(lacks, false),
+        };
         if terms.is_some() {
-            answer = answer.into_reply(self.limits.now.since(bulletin.heartbeat_at), bulletin.is_crowded);
+            answer = answer.into_reply(bulletin.heartbeat_age_us(self.limits.now), bulletin.is_crowded);
         }
-        let first = answer.with_first_of(&mut frames, self.mtu(), asks);
+        let offer = terms.and_then(|_| self.row.habits.seal.offer(id));
+        let first = answer.with_first_of(&mut frames, self.mtu(), asks, offer);
         frames.insert(0, first);
         self.answer(&frames);
+    }
+
+    /// Calls a guest that has never reported. One that comes from a new port, or that a gateway has forgotten, does not
+    /// greet again, and its polls state no limits.
+    fn call_if_unknown(&mut self) {
+        if self.row.habits.take_call() {
+            let mut call = Vec::new();
+            self.bulletin.template.write_call(&self.shared.config, &mut call);
+            call.extend(self.row.habits.seal.trailer(&call));
+            let wire_bytes = call.len() + datagram::overhead_bytes(self.target.0);
+            if self.door.may_answer(&self.limits, self.target.0, wire_bytes, Traffic::Ordinary) {
+                self.outbox.add(self.target, &call);
+            }
+        }
     }
 
     /// Sends frames that include the row's new heartbeats, unless answers have had their share of the rate.
@@ -195,7 +235,12 @@ impl Visit<'_> {
         let is_issuers = |place| place == 0 && bulletin.template.heartbeat_counter() != Version::NONE;
         let is_unsent = |place| bulletin.is_new_heartbeat(place, self.row) || (is_new && !is_issuers(place));
         let is_owed = |place| (lacks && is_issuers(place)) || (!is_quiet && !holds_back && is_unsent(place));
-        let owed = bulletin.template.heartbeats.iter().enumerate().filter(|(place, _)| is_owed(*place));
+        self.frames_of_heartbeats(is_owed)
+    }
+
+    /// `is_owed` is given each heartbeat's place in the template.
+    fn frames_of_heartbeats(&self, is_owed: impl Fn(usize) -> bool) -> Vec<Vec<u8>> {
+        let owed = self.bulletin.template.heartbeats.iter().enumerate().filter(|(place, _)| is_owed(*place));
         owed.filter_map(|(_, heartbeat)| wire::statement_frames(heartbeat, self.mtu())).flatten().collect()
     }
 
@@ -247,8 +292,6 @@ impl Visit<'_> {
     fn take_report(&mut self, report: &PeerReport, follows_keepalive: bool) -> Option<Guest> {
         let (bulletin, state, digest) = (self.bulletin, &report.state, Terms::digest_of(report.digest));
         let (habits, is_greeting) = (&mut self.row.habits, state.echo.is_none());
-        let mtu = u16::try_from(state.mtu).unwrap_or(u16::MAX).max(MIN_MTU as u16);
-        habits.mtu = if is_greeting { mtu } else { mtu.min(habits.mtu) };
         habits.holds_back = state.synopsis.holds_back;
         // An earlier release may have taken the port over.
         habits.acknowledges &= !is_greeting || follows_keepalive;
@@ -262,6 +305,9 @@ impl Visit<'_> {
             let mut frames = self.heartbeat_frames(report.lacks_heartbeat, is_greeting);
             let mut answer = Vec::new();
             bulletin.template.write_answer(&self.shared.config, state, &mut answer);
+            if !answer.is_empty() {
+                answer.extend(self.row.habits.seal.trailer(&answer));
+            }
             frames.push(answer);
             self.answer(&frames);
             self.row.seat = Seat::Idle;
@@ -302,7 +348,7 @@ impl Visit<'_> {
 
     /// `None` if the pool is full, and the row must wait for its turn.
     fn ask_for_link(&mut self, traffic: Traffic) -> Option<Guest> {
-        let is_full = self.shared.links.load(Ordering::Relaxed) >= MAX_LINKS;
+        let is_full = self.shared.links.load(Ordering::Relaxed) >= self.shared.most_links.load(Ordering::Relaxed);
         match self.row.seat {
             Seat::Waiting(earlier) if earlier >= traffic => None,
             Seat::Idle | Seat::Linked if !is_full => Some(Guest::seat(self.row, traffic)),

@@ -1,5 +1,6 @@
 //! Requests to one mirror, directly or through a proxy. Every wait has a limit, and no redirect is followed.
 
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -12,25 +13,22 @@ use driftcast_store::locked;
 use http_body_util::{BodyExt, Empty};
 use hyper::body::{Body, Bytes, Incoming};
 use hyper::client::conn::http1::{self, SendRequest};
-use hyper::header::{AUTHORIZATION, HOST, HeaderName, HeaderValue, LOCATION, PROXY_AUTHORIZATION};
+use hyper::header::{AUTHORIZATION, HOST, HeaderName, HeaderValue, LOCATION, PROXY_AUTHORIZATION, USER_AGENT};
 use hyper::http::uri::Authority;
 use hyper::{Request, Response, StatusCode, Uri, rt};
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::connect::proxy::Tunnel;
 use hyper_util::client::proxy::matcher::{Intercept, Matcher};
-use rustls::ClientConfig;
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout};
 use tower_service::Service;
 
+use super::addresses::Addresses;
+use super::intake::{ANSWER_LIMIT, Deadline, Intake, LEAST_BYTES};
 use super::meter::{Dialer, Tally};
 use super::{Source, tls};
 use crate::files;
 
-/// How long a connection, or the start of an answer, may take. A TLS handshake needs 12 s at 4 kbit/s.
-pub const ANSWER_LIMIT: Duration = Duration::from_secs(30);
-/// A body must bring this much in each [`ANSWER_LIMIT`].
-const LEAST_BYTES: usize = 1_000;
 /// A connection that fails this soon after it was used again had been closed by the server.
 const STALE_LIMIT: Duration = Duration::from_secs(5);
 const MAX_BUFFER_BYTES: usize = 65_536;
@@ -42,15 +40,21 @@ const USUAL_WINDOW_BYTES: u64 = 131_072;
 /// The window after a page that was not a mirror's, which is about two packets.
 const WARY_WINDOW_BYTES: usize = 1_500;
 
-type Sender = SendRequest<Empty<Bytes>>;
+struct Connection {
+    sender: SendRequest<Empty<Bytes>>,
+    dialer: Dialer,
+}
 
 pub struct Client {
     base: Uri,
     proxy: Option<Intercept>,
     /// `None` if neither the mirror nor the proxy speaks TLS.
-    tls: Option<Arc<ClientConfig>>,
+    tls: Option<Mutex<tls::Settings>>,
     token: Option<PathBuf>,
-    idle: Mutex<Option<Sender>>,
+    idle: Mutex<Option<Connection>>,
+    pub addresses: Addresses,
+    /// The address at which the last request ended.
+    last_peer: Mutex<Option<IpAddr>>,
     window_bytes: Option<usize>,
     /// Whether a long page that is not a mirror's has come since the last file that was.
     is_wary: AtomicBool,
@@ -63,10 +67,11 @@ pub struct Client {
 /// An answer of 200, 206 or 304, whose body has yet to be read. To drop it before its end closes the connection.
 pub struct Reply<'a> {
     client: &'a Client,
-    sender: Option<Sender>,
+    /// `None` if it is not to be used again.
+    connection: Option<Connection>,
     pub response: Response<Incoming>,
-    /// The bytes that are still to come by that time.
-    owed: (usize, Instant),
+    intake: Arc<Intake>,
+    deadline: Deadline,
 }
 
 /// The server will not give the file, as opposed to being out of order or out of reach.
@@ -86,13 +91,48 @@ impl Client {
         let (base, signed_s) = (source.url.parse::<Uri>()?, Arc::<AtomicU64>::default());
         let proxy = proxy_for(&base)?;
         let schemes = [Some(&base), proxy.as_ref().map(Intercept::uri)].map(|uri| uri.and_then(Uri::scheme_str));
-        let tls = schemes.contains(&Some("https")).then(|| tls::config(source.ca.as_deref(), signed_s.clone()));
+        let tls = schemes.contains(&Some("https")).then(|| tls::Settings::new(source.ca.clone(), signed_s.clone()));
         source.token.as_deref().map(read_token).transpose()?;
-        let (tls, token) = (tls.transpose()?.map(Arc::new), source.token.clone());
+        let (tls, token) = (tls.transpose()?.map(Mutex::new), source.token.clone());
         let window_bytes = budget_bytes.map(|bytes| bytes / WINDOWS_IN_BUDGET);
         let window_bytes = window_bytes.filter(|bytes| *bytes < USUAL_WINDOW_BYTES).map(|bytes| bytes as usize);
-        let (idle, is_wary, tally) = Default::default();
-        Ok(Self { base, proxy, tls, token, idle, window_bytes, is_wary, network, tally, signed_s })
+        let (idle, addresses, last_peer, is_wary, tally) = Default::default();
+        Ok(Self {
+            base,
+            proxy,
+            tls,
+            token,
+            idle,
+            addresses,
+            last_peer,
+            window_bytes,
+            is_wary,
+            network,
+            tally,
+            signed_s,
+        })
+    }
+
+    /// Reads the trusted certificates again. If they have changed, no connection that the old ones allowed is used again.
+    pub fn renew_roots(&self) -> Result<()> {
+        if self.tls.as_ref().map(|tls| locked(tls).renew()).transpose()? == Some(true) {
+            *locked(&self.idle) = None;
+        }
+        Ok(())
+    }
+
+    /// Leaves a server that has failed or is stale, if its name may lead to another.
+    pub async fn move_on(&self) {
+        let last_peer = locked(&self.last_peer).take();
+        let Some(peer) = last_peer.filter(|peer| self.addresses.doubt(*peer)) else { return };
+        let has_other = async {
+            let found = tokio::net::lookup_host((self.base.host().unwrap_or_default(), 0)).await;
+            found.is_ok_and(|mut found| found.any(|address| address.ip() != peer))
+        };
+        // Only a proxy knows where the name leads from there.
+        if self.proxy.is_some() || timeout(ANSWER_LIMIT, has_other).await == Ok(true) {
+            *locked(&self.idle) = None;
+        }
     }
 
     /// Asks for a file of the mirror. The server may take `wait` longer to answer than otherwise.
@@ -103,31 +143,36 @@ impl Client {
         wait: Duration,
     ) -> Result<Reply<'_>> {
         let mut idle = locked(&self.idle).take();
-        let (sender, response) = loop {
+        let (connection, is_narrow, response) = loop {
             let (is_reused, request) = (idle.is_some(), self.request(path, header.clone())?);
             let is_narrow = !is_reused && self.is_wary.load(Relaxed);
-            let mut sender = match idle.take() {
-                Some(sender) => sender,
+            let Connection { mut sender, dialer } = match idle.take() {
+                Some(connection) => connection,
                 None => self.connect(is_narrow.then_some(WARY_WINDOW_BYTES).or(self.window_bytes)).await?,
             };
-            let began = Instant::now();
+            let (began, mut was_sent) = (Instant::now(), false);
             let exchange = async {
                 sender.ready().await?;
+                was_sent = true;
                 sender.send_request(request).await
             };
-            match timeout(wait + ANSWER_LIMIT, exchange).await {
-                // A window cannot be widened enough once the connection is open, so a narrow one is used once.
-                Ok(Ok(response)) => break ((!is_narrow).then_some(sender), response),
-                Ok(Err(_)) if is_reused && began.elapsed() < STALE_LIMIT => {}
-                Ok(Err(error)) => return Err(error).context("no answer came"),
-                Err(_) => bail!("no answer came in {} s", (wait + ANSWER_LIMIT).as_secs()),
+            let answer = dialer.intake.follow(&mut dialer.intake.expect(wait), exchange).await;
+            *locked(&self.last_peer) = dialer.peer();
+            match answer {
+                Some(Ok(response)) => break (Connection { sender, dialer }, is_narrow, response),
+                // A long poll that may have reached the server is not repeated here, since it needs a new address.
+                Some(Err(_)) if is_reused && began.elapsed() < STALE_LIMIT && (wait.is_zero() || !was_sent) => {}
+                Some(Err(error)) => return Err(error).context("no answer came"),
+                None => bail!("no answer came in {} s", (wait + ANSWER_LIMIT).as_secs()),
             }
         };
-        let owed = (LEAST_BYTES, Instant::now() + ANSWER_LIMIT);
-        let mut reply = Reply { client: self, sender, response, owed };
+        let intake = connection.dialer.intake.clone();
+        // A window cannot be widened enough once the connection is open, so a narrow one is used once.
+        let (connection, deadline) = ((!is_narrow).then_some(connection), intake.deadline(Duration::ZERO));
+        let mut reply = Reply { client: self, connection, response, intake, deadline };
         let Some(error) = complaint(&reply.response) else { return Ok(reply) };
         // A new connection costs more than to read a short page.
-        if reply.response.body().size_hint().upper().is_some_and(|bytes| bytes <= LEAST_BYTES as u64) {
+        if reply.response.body().size_hint().upper().is_some_and(|bytes| bytes <= LEAST_BYTES) {
             let _ = timeout(STALE_LIMIT, reply.whole(b"")).await;
         } else if !error.is::<Refusal>() || path.starts_with(HEAD) {
             self.is_wary.store(true, Relaxed);
@@ -140,7 +185,8 @@ impl Client {
         let forwarder = self.proxy.as_ref().filter(|_| self.base.scheme_str() == Some("http"));
         let origin = forwarder.map(|_| format!("http://{host}")).unwrap_or_default();
         let target = format!("{origin}{}/{path}", self.base.path().trim_end_matches('/'));
-        let mut request = Request::get(target).header(HOST, host).body(Empty::new())?;
+        // Common firewalls refuse a request that names no program.
+        let mut request = Request::get(target).header(HOST, host).header(USER_AGENT, "driftcast").body(Empty::new())?;
         let headers = request.headers_mut();
         headers.extend(header);
         headers.extend(forwarder.and_then(Intercept::basic_auth).map(|login| (PROXY_AUTHORIZATION, login.clone())));
@@ -149,8 +195,10 @@ impl Client {
         Ok(request)
     }
 
-    async fn connect(&self, window_bytes: Option<usize>) -> Result<Sender> {
-        let opened = timeout(ANSWER_LIMIT, self.open(Dialer::new(self.tally.clone(), window_bytes))).await;
+    async fn connect(&self, window_bytes: Option<usize>) -> Result<Connection> {
+        let dialer = Dialer::new(self.tally.clone(), self.addresses.clone(), window_bytes);
+        let opened = timeout(ANSWER_LIMIT, self.open(dialer.clone())).await;
+        *locked(&self.last_peer) = dialer.peer();
         let opened = opened.unwrap_or_else(|_| Err(anyhow!("no answer came in {} s", ANSWER_LIMIT.as_secs())));
         opened.with_context(|| match self.proxy.as_ref().and_then(|proxy| proxy.uri().authority()) {
             Some(proxy) => format!("cannot connect through the proxy {proxy}"),
@@ -158,9 +206,11 @@ impl Client {
         })
     }
 
-    async fn open(&self, dialer: Dialer) -> Result<Sender> {
+    async fn open(&self, dialer: Dialer) -> Result<Connection> {
         let (base, first_hop) = (self.base.clone(), self.proxy.as_ref().map_or(&self.base, Intercept::uri).clone());
-        let Some(tls) = &self.tls else { return self.speak(dialer.clone().call(first_hop).await?, dialer).await };
+        let Some(tls) = self.tls.as_ref().map(|tls| locked(tls).config.clone()) else {
+            return self.speak(dialer.clone().call(first_hop).await?, dialer).await;
+        };
         let mut direct = HttpsConnector::from((dialer.clone(), tls.clone()));
         match self.proxy.as_ref().filter(|_| base.scheme_str() == Some("https")) {
             None => self.speak(direct.call(first_hop).await.map_err(|error| anyhow!(error))?, dialer).await,
@@ -178,17 +228,17 @@ impl Client {
         &self,
         stream: impl rt::Read + rt::Write + Unpin + Send + 'static,
         dialer: Dialer,
-    ) -> Result<Sender> {
+    ) -> Result<Connection> {
         let (sender, connection) = http1::Builder::new().max_buf_size(MAX_BUFFER_BYTES).handshake(stream).await?;
-        let mut network = self.network.clone();
+        let (mut network, watched) = (self.network.clone(), dialer.clone());
         let sleeps = *network.borrow();
         tokio::spawn(async move {
             tokio::select! {
                 _ = connection => {}
-                _ = network.wait_for(|now| *now != sleeps || dialer.has_moved()) => {}
+                _ = network.wait_for(|now| *now != sleeps || watched.has_moved()) => {}
             }
         });
-        Ok(sender)
+        Ok(Connection { sender, dialer })
     }
 }
 
@@ -196,30 +246,32 @@ impl Reply<'_> {
     /// The next bytes of the body, or `None` at its end.
     pub async fn next(&mut self) -> Result<Option<Bytes>> {
         loop {
-            let Ok(frame) = timeout_at(self.owed.1, self.response.body_mut().frame()).await else {
+            let Some(frame) = self.intake.follow(&mut self.deadline, self.response.body_mut().frame()).await else {
                 bail!("the answer drips, with under {LEAST_BYTES} bytes in {} s", ANSWER_LIMIT.as_secs());
             };
             let Some(frame) = frame else {
-                *locked(&self.client.idle) = self.sender.take();
+                *locked(&self.client.idle) = self.connection.take();
                 self.client.is_wary.fetch_and(complaint(&self.response).is_some(), Relaxed);
                 return Ok(None);
             };
             let Ok(bytes) = frame.map_err(|_| anyhow!("the answer was cut short"))?.into_data() else { continue };
-            self.owed = match self.owed.0.checked_sub(bytes.len()) {
-                Some(left @ 1..) => (left, self.owed.1),
-                _ => (LEAST_BYTES, Instant::now() + ANSWER_LIMIT),
-            };
+            self.intake.explain(bytes.len());
             return Ok(Some(bytes));
         }
     }
 
     /// The body of a small file. One that does not begin with `start` is read no further, since it is billed.
     pub async fn whole(&mut self, start: &[u8]) -> Result<Vec<u8>> {
+        self.until(start, |_| false).await
+    }
+
+    /// [`Self::whole`], which also stops at a body that `is_enough`.
+    pub async fn until(&mut self, start: &[u8], is_enough: impl Fn(&[u8]) -> bool) -> Result<Vec<u8>> {
         let mut body = Vec::new();
         while let Some(bytes) = self.next().await? {
             ensure!(body.len() + bytes.len() <= MAX_FILE_BYTES, FormatError::TooLong);
             body.extend_from_slice(&bytes);
-            if body.len() >= start.len() && !body.starts_with(start) {
+            if (body.len() >= start.len() && !body.starts_with(start)) || is_enough(&body) {
                 self.client.is_wary.store(true, Relaxed);
                 return Ok(body);
             }

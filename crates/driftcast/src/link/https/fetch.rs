@@ -6,13 +6,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use driftcast_core::Uptime;
 use driftcast_core::mirror::{BlockReader, Head, StatementFile};
 use driftcast_core::node::{Allowance, MirrorState, Order, Traffic};
 use driftcast_core::payload::PayloadId;
 use hyper::StatusCode;
 use hyper::header::{HeaderValue, RANGE};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::client::{Refusal, Reply};
@@ -29,9 +30,12 @@ const CONNECTION_BYTES: u64 = 6_000;
 const FIRST_LOOK: Duration = Duration::from_millis(10);
 const LAST_LOOK: Duration = Duration::from_secs(1);
 const FIRST_RETRY: Duration = Duration::from_millis(100);
-/// A payload that the mirror has refused this often counts as absent for that many poll intervals, so that a dearer
-/// route is tried.
+/// Once the mirror has refused a payload this often, a dearer route is tried beside it.
 const REFUSALS: u32 = 3;
+const FORGED: &str = "its bytes are not the signed ones";
+/// A server that has ignored a range is asked for another after this long. The pause grows fast, since each try can cost a
+/// whole receive window.
+const FIRST_RANGE_RETRY: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Item {
@@ -48,7 +52,14 @@ enum Work {
 struct Setback {
     failures: u32,
     refusals: u32,
-    barred_until: Option<Instant>,
+}
+
+/// When the items of one urgency that have failed may be tried again. They share it, so an outage costs the same however
+/// many there are.
+#[derive(Clone, Copy)]
+struct Retry {
+    at: Instant,
+    pause: Duration,
 }
 
 /// How fetching from one head has gone. It is sent to the node's thread with each question.
@@ -59,25 +70,27 @@ struct Progress {
     /// The statements that the node has been given, and has not refused.
     given: BTreeSet<StatementFile>,
     setbacks: BTreeMap<Item, Setback>,
+    /// By whether they are urgent.
+    retries: BTreeMap<bool, Retry>,
 }
 
 struct Fetcher<'a> {
     session: &'a Session,
     range_bytes: u64,
     draw: u32,
-    /// Whether the last range that was asked for was answered with all of its file.
-    ignores_ranges: bool,
+    /// Set if the last range that was asked for was answered with all of its file.
+    range_retry: Option<Retry>,
 }
 
 pub async fn run(session: &Session) -> Infallible {
     let draw = getrandom::u32().unwrap_or(0);
-    let mut fetcher = Fetcher { session, range_bytes: FIRST_RANGE_BYTES, draw, ignores_ranges: false };
+    let mut fetcher = Fetcher { session, range_bytes: FIRST_RANGE_BYTES, draw, range_retry: None };
     let mut heads = session.head.subscribe();
     let _ = heads.changed().await;
     loop {
         let head = heads.borrow_and_update().clone().expect("only heads are sent");
         let since = session.ask(|wiring| wiring.now.uptime).await;
-        let mut progress = Arc::new(Progress { head, since, given: BTreeSet::new(), setbacks: BTreeMap::new() });
+        let mut progress = Arc::new(Progress::new(head, since));
         let (mut look, mut retry) = (FIRST_LOOK, FIRST_RETRY);
         while !heads.has_changed().unwrap_or(true) {
             // Polls do not wait for the rate, so that news is never behind a transfer. This pays for them.
@@ -86,7 +99,11 @@ pub async fn run(session: &Session) -> Infallible {
                 sleep(Duration::from_micros(pause_us)).await;
                 continue;
             }
-            let pause = match fetcher.step(&mut progress).await {
+            let outcome = tokio::select! {
+                outcome = fetcher.step(&mut progress) => outcome,
+                () = overtaken(session, heads.clone()) => break,
+            };
+            let pause = match outcome {
                 Some(true) => {
                     (look, retry) = (FIRST_LOOK, FIRST_RETRY);
                     continue;
@@ -102,6 +119,20 @@ pub async fn run(session: &Session) -> Infallible {
     }
 }
 
+/// Ends once a routine request has kept the urgent work of a later head waiting for longer than a range should.
+async fn overtaken(session: &Session, mut heads: watch::Receiver<Option<Arc<Head>>>) {
+    loop {
+        let _ = heads.changed().await;
+        sleep(3 * RANGE_TIME).await;
+        let head = heads.borrow_and_update().clone().expect("only heads are sent");
+        let next = |wiring: &mut Wiring| Progress::new(head, wiring.now.uptime).next_work(wiring, FIRST_RANGE_BYTES, 0);
+        let is_urgent = session.ask(next).await.0.is_some_and(|work| work.traffic() == Traffic::Urgent);
+        if is_urgent && !session.client.tally.is_urgent.load(Ordering::Relaxed) {
+            return;
+        }
+    }
+}
+
 fn pays_for(allowance: Allowance, traffic: Traffic) -> bool {
     allowance.ordinary_bytes > 0 || (traffic == Traffic::Urgent && allowance.urgent_bytes > 0)
 }
@@ -111,25 +142,25 @@ fn doubling(pause: &mut Duration, most: Duration) -> Duration {
 }
 
 impl Fetcher<'_> {
-    /// Makes one request if there is any to make, and says whether it brought news.
+    /// Makes one request if there is any to make, and says whether the next may follow at once.
     async fn step(&mut self, progress: &mut Arc<Progress>) -> Option<bool> {
         let (session, asked, range_bytes, draw) = (self.session, progress.clone(), self.range_bytes, self.draw);
+        let asked_at = Instant::now();
         let (work, awaits_refill) = session.ask(move |wiring| asked.next_work(wiring, range_bytes, draw)).await;
         session.note(Topic::Budget, awaits_refill.then(|| AWAITS_REFILL.into()));
         let Some(work) = work else {
             // A failed request may have emptied the budget. Its file is then still wanted, and its cause still stands.
             let is_unpaid = awaits_refill || session.allowance().await.ordinary_bytes == 0;
-            if !is_unpaid && progress.setbacks.values().all(|setback| !setback.is_barred()) {
+            if !is_unpaid && progress.retries.values().all(|retry| retry.at <= asked_at) {
                 session.note(Topic::Fetch, None);
             }
             return None;
         };
-        let (item, path, traffic) = match &work {
-            Work::Statement(file, traffic) => (Item::Statement(*file), file.path(), *traffic),
-            Work::Symbols(order) => {
-                (Item::Payload(order.reader.file().spec.id), order.reader.file().path(), order.traffic)
-            }
+        let (item, path) = match &work {
+            Work::Statement(file, _) => (Item::Statement(*file), file.path()),
+            Work::Symbols(order) => (Item::Payload(order.reader.file().spec.id), order.reader.file().path()),
         };
+        let traffic = work.traffic();
         session.client.tally.is_urgent.store(traffic == Traffic::Urgent, Ordering::Relaxed);
         let mut is_news = false;
         let outcome = match work {
@@ -141,6 +172,10 @@ impl Fetcher<'_> {
         session.client.tally.is_urgent.store(false, Ordering::Relaxed);
 
         let progress = Arc::make_mut(progress);
+        let is_urgent = traffic == Traffic::Urgent;
+        if is_news && progress.setbacks.remove(&item).is_some() {
+            progress.retries.remove(&is_urgent);
+        }
         let Err(error) = outcome else {
             progress.setbacks.remove(&item);
             progress.given.extend(if let Item::Statement(file) = item { Some(file) } else { None });
@@ -150,13 +185,19 @@ impl Fetcher<'_> {
             return Some(is_news);
         };
         let setback = progress.setbacks.entry(item).or_default();
-        setback.failures += 1;
-        setback.refusals = if is_news { 0 } else { setback.refusals + u32::from(error.is::<Refusal>()) };
-        if setback.refusals >= REFUSALS {
-            setback.barred_until = Some(Instant::now() + session.source.poll * REFUSALS);
+        if !is_news {
+            setback.failures += 1;
+            setback.refusals += u32::from(error.is::<Refusal>());
+            // First tries do not wait for the pause, so many that fail at once say nothing of how long the trouble lasts.
+            let growth = setback.failures.min(2);
+            let pause = progress.retries.get(&is_urgent).map_or(FIRST_RETRY, |last| growth * last.pause);
+            progress.retries.insert(is_urgent, Retry::after(pause.min(session.source.poll)));
         }
         session.note(Topic::Fetch, Some(format!("cannot get {path}: {error:#}")));
-        Some(is_news)
+        if setback.failures >= REFUSALS {
+            session.judge_server().await;
+        }
+        Some(true)
     }
 
     async fn statement(&self, head: &Head, file: StatementFile) -> Result<bool> {
@@ -181,18 +222,27 @@ impl Fetcher<'_> {
         let range = (RANGE, HeaderValue::try_from(format!("bytes={}-{}", bytes.start, bytes.end - 1))?);
         let is_whole_paid = file.file_bytes() <= self.session.allowance().await.bytes(traffic).max(asked_bytes);
         let unpaid = "the server ignores ranges, and the budget cannot pay for all of the file";
-        ensure!(is_whole_paid || !self.ignores_ranges, unpaid);
+        if !is_whole_paid && self.range_retry.is_some_and(|retry| !retry.is_due()) {
+            bail!(unpaid);
+        }
         let mut reply = self.session.client.get(&file.path(), Some(range), Duration::ZERO).await?;
         let is_ranged = reply.response.status() == StatusCode::PARTIAL_CONTENT;
-        self.ignores_ranges = !is_ranged && asked_bytes < file.file_bytes();
-        let problem = "the server ignores ranges, so a change can cost a whole file";
-        self.session.note(Topic::Ranges, self.ignores_ranges.then(|| problem.into()));
-        ensure!(is_whole_paid || is_ranged, unpaid);
         if !is_ranged {
             reader = BlockReader::new(file);
         }
         let body_bytes = if is_ranged { asked_bytes } else { file.file_bytes() };
         let mut body = Body { reader, traffic, pending: Vec::new(), left_bytes: body_bytes, began: Instant::now() };
+        let is_unpaid = !is_ranged && !is_whole_paid;
+        if is_unpaid {
+            // A login page says nothing of ranges.
+            body.check_first_record(&mut reply).await?;
+        }
+        let pause =
+            self.range_retry.map_or(FIRST_RANGE_RETRY, |last| if is_unpaid { 4 * last.pause } else { last.pause });
+        self.range_retry = (!is_ranged && asked_bytes < file.file_bytes()).then(|| Retry::after(pause));
+        let problem = "the server ignores ranges, so a change can cost a whole file";
+        self.session.note(Topic::Ranges, self.range_retry.map(|_| problem.into()));
+        ensure!(!is_unpaid, unpaid);
         let outcome = self.read(&mut reply, &mut body, is_ranged, is_news).await;
         let speed = (body_bytes - body.left_bytes) as f64 / body.began.elapsed().as_secs_f64();
         self.range_bytes = ((speed * RANGE_TIME.as_secs_f64()) as u64).min(self.range_bytes.max(4 * asked_bytes));
@@ -212,7 +262,7 @@ impl Fetcher<'_> {
             };
             let (new, wants_more) = self.session.ask(take).await;
             *is_news |= new > 0;
-            ensure!(!is_forged, Refusal("its bytes are not the signed ones".into()));
+            ensure!(!is_forged, Refusal(FORGED.into()));
             ensure!(!is_too_long, "the answer goes on past what was asked for");
             // The path has slowed, and a shorter range will leave room for what is urgent.
             let is_overdue = is_ranged && body.began.elapsed() > 3 * RANGE_TIME && new > 0;
@@ -236,6 +286,17 @@ struct Body {
 }
 
 impl Body {
+    async fn check_first_record(&mut self, reply: &mut Reply<'_>) -> Result<()> {
+        while let Some(bytes) = reply.next().await? {
+            match self.check(&bytes) {
+                (_, true) => break,
+                (frames, _) if !frames.is_empty() => return Ok(()),
+                _ => {}
+            }
+        }
+        bail!(Refusal(FORGED.into()))
+    }
+
     /// The frames of the records that `bytes` complete, and whether the next has failed its check.
     fn check(&mut self, bytes: &[u8]) -> (Vec<Vec<u8>>, bool) {
         let expected = &bytes[..bytes.len().min(self.left_bytes as usize)];
@@ -249,37 +310,68 @@ impl Body {
     }
 }
 
-impl Setback {
-    fn is_barred(&self) -> bool {
-        self.barred_until.is_some_and(|until| Instant::now() < until)
+impl Work {
+    fn traffic(&self) -> Traffic {
+        match self {
+            Self::Statement(_, traffic) => *traffic,
+            Self::Symbols(order) => order.traffic,
+        }
+    }
+}
+
+impl Retry {
+    fn after(pause: Duration) -> Self {
+        Self { at: Instant::now() + jittered(pause), pause }
+    }
+
+    fn is_due(&self) -> bool {
+        self.at <= Instant::now()
     }
 }
 
 impl Progress {
+    fn new(head: Arc<Head>, since: Uptime) -> Self {
+        Self { head, since, given: BTreeSet::new(), setbacks: BTreeMap::new(), retries: BTreeMap::new() }
+    }
+
+    fn is_due(&self, item: Item, traffic: Traffic) -> bool {
+        self.setback(item).failures == 0 || self.retries.get(&(traffic == Traffic::Urgent)).is_none_or(Retry::is_due)
+    }
+
     fn setback(&self, item: Item) -> Setback {
         self.setbacks.get(&item).copied().unwrap_or_default()
     }
 
-    /// What has failed least goes first, then what is urgent, and then statements, since they may change the plan.
+    /// Of what is due, the urgent goes first, then what has failed least, and then statements, since they may change the plan.
     /// It also says whether a long payload waits for the budget to refill.
     fn next_work(&self, wiring: &mut Wiring, range_bytes: u64, draw: u32) -> (Option<Work>, bool) {
         let (now, allowance, second_bytes) = (wiring.now, wiring.allowance(), wiring.spec().rate_bps / 8);
         let (relays_all, node) = (wiring.spec().relays_all, wiring.node_mut());
         let is_paid = |file, traffic| pays_for(allowance, traffic) || self.head.inline(file).is_some();
-        let rank = |item, traffic| (self.setback(item).failures, traffic != Traffic::Urgent);
+        let rank = |item, traffic| (traffic != Traffic::Urgent, self.setback(item).failures);
         let statement = (node.lacked_statements(&self.head).into_iter())
             .filter(|(file, traffic)| !self.given.contains(file) && is_paid(*file, *traffic))
+            .filter(|(file, traffic)| self.is_due(Item::Statement(*file), *traffic))
             .map(|(file, traffic)| (rank(Item::Statement(file), traffic), Work::Statement(file, traffic)))
             .min_by_key(|(rank, _)| *rank);
 
         let given = self.head.releases.iter().filter_map(|entry| Some(entry.given(node.release_of(entry)?)));
         let given: BTreeSet<_> = given.flatten().map(|spec| spec.id).collect();
-        let failures = |id| {
-            let setback = self.setback(Item::Payload(id));
-            (given.contains(&id) && !setback.is_barred()).then_some(setback.failures)
+        let is_absent = |id| !given.contains(&id) || self.setback(Item::Payload(id)).refusals >= REFUSALS;
+        let failures = |id, traffic| {
+            (given.contains(&id) && self.is_due(Item::Payload(id), traffic))
+                .then(|| self.setback(Item::Payload(id)).failures)
         };
         let most_bytes = range_bytes.min(second_bytes);
-        let mirror = MirrorState { failures: &failures, since: self.since, allowance, relays_all, most_bytes, draw };
+        let mirror = MirrorState {
+            is_absent: &is_absent,
+            failures: &failures,
+            since: self.since,
+            allowance,
+            relays_all,
+            most_bytes,
+            draw,
+        };
         let order = node.next_order(now, &mirror);
         let is_holding_long = order.is_none() && allowance.ordinary_bytes > 0 && allowance.long_bytes == 0;
         let refilled = MirrorState { allowance: Allowance { long_bytes: 1, ..allowance }, ..mirror };

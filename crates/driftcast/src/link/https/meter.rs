@@ -18,6 +18,9 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tower_service::Service;
 
+use super::addresses::Addresses;
+use super::intake::{ANSWER_LIMIT, Intake};
+
 /// The data in one packet, on the usual cellular path.
 const SEGMENT_BYTES: usize = 1_360;
 /// IP and TCP headers, with timestamps.
@@ -57,11 +60,17 @@ pub struct Dialer {
     window_bytes: Option<usize>,
     /// Its own address and its peer's, once it is open.
     ends: Arc<OnceLock<(IpAddr, SocketAddr)>>,
+    addresses: Addresses,
+    pub intake: Arc<Intake>,
 }
 
 impl Dialer {
-    pub fn new(tally: Arc<Tally>, window_bytes: Option<usize>) -> Self {
-        Self { tally, window_bytes, ends: Arc::default() }
+    pub fn new(tally: Arc<Tally>, addresses: Addresses, window_bytes: Option<usize>) -> Self {
+        Self { tally, window_bytes, ends: Arc::default(), addresses, intake: Arc::default() }
+    }
+
+    pub fn peer(&self) -> Option<IpAddr> {
+        self.ends.get().map(|(_, peer)| peer.ip())
     }
 
     /// Whether packets to the peer would no longer leave from the connection's address. It sends nothing.
@@ -84,7 +93,8 @@ impl Service<Uri> for Dialer {
     }
 
     fn call(&mut self, uri: Uri) -> Self::Future {
-        let (Self { tally, window_bytes, ends }, mut connector) = (self.clone(), HttpConnector::new());
+        let Self { tally, window_bytes, ends, addresses, intake } = self.clone();
+        let mut connector = HttpConnector::new_with_resolver(addresses);
         connector.enforce_http(false);
         connector.set_nodelay(true);
         connector.set_recv_buffer_size(window_bytes);
@@ -92,7 +102,7 @@ impl Service<Uri> for Dialer {
         connector.set_keepalive_interval(Some(PROBE_RETRIES.0));
         connector.set_keepalive_retries(Some(PROBE_RETRIES.1));
         // It is shared out among a name's addresses, so one that is silent does not keep the others from being tried.
-        connector.set_connect_timeout(Some(super::client::ANSWER_LIMIT));
+        connector.set_connect_timeout(Some(ANSWER_LIMIT));
         Box::pin(async move {
             tally.sent.fetch_add(HANDSHAKE_PACKETS * IPV4_HEADER_BYTES, Relaxed);
             let stream = connector.call(uri).await?.into_inner();
@@ -100,7 +110,7 @@ impl Service<Uri> for Dialer {
             let header_bytes = if own.is_ipv4() { IPV4_HEADER_BYTES } else { IPV6_HEADER_BYTES };
             tally.received.fetch_add(HANDSHAKE_PACKETS * header_bytes, Relaxed);
             ends.get_or_init(|| (own, peer));
-            Ok(TokioIo::new(Metered { stream, tally, header_bytes, read_at: Instant::now() }))
+            Ok(TokioIo::new(Metered { stream, tally, intake, header_bytes, read_at: Instant::now() }))
         })
     }
 }
@@ -108,6 +118,7 @@ impl Service<Uri> for Dialer {
 pub struct Metered {
     stream: TcpStream,
     tally: Arc<Tally>,
+    intake: Arc<Intake>,
     header_bytes: usize,
     read_at: Instant,
 }
@@ -143,7 +154,7 @@ impl AsyncRead for Metered {
         let idle = std::mem::replace(&mut self.read_at, Instant::now()).elapsed();
         let probe_bytes = idle.div_duration_f64(PROBE_GAP) as usize * self.header_bytes;
         [&self.tally.sent, &self.tally.received].iter().for_each(|bytes| _ = bytes.fetch_add(probe_bytes, Relaxed));
-        Poll::Ready(Ok(()))
+        Poll::Ready(self.intake.add(buffer.filled().len() - before))
     }
 }
 

@@ -3,8 +3,10 @@
 //! It runs on a thread of its own, so no server can hold up another link. There `poll` watches the mirror's head while
 //! `fetch` gets what the node's plan wants. They reach the node by questions, which the transport answers between frames.
 
+mod addresses;
 mod client;
 mod fetch;
+mod intake;
 mod meter;
 mod once;
 mod poll;

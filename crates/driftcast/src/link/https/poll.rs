@@ -9,14 +9,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use driftcast_core::budget::Meter;
 use driftcast_core::mirror::{FormatError, HEAD, HEARTBEATS, Head, Heartbeats, MAGIC_START};
-use driftcast_core::node::Allowance;
 use driftcast_core::{ClassId, Version};
 use driftcast_store::locked;
 use hyper::StatusCode;
 use hyper::header::{ETAG, HeaderValue, IF_NONE_MATCH};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use super::client::Reply;
 use super::session::{Session, Topic, jittered};
 use crate::link::Wiring;
 
@@ -30,6 +31,8 @@ const FETCH_PATIENCE: Duration = Duration::from_secs(3);
 const HELD: Duration = Duration::from_secs(10);
 /// A poll that has waited this long for a budget's upkeep goes as a probe, so that a revocation still has its ten minutes.
 const OVERDUE: Duration = Duration::from_secs(420);
+/// A budget pays for this much after the fields that this program knows, since a later one may add some.
+const UNKNOWN_BYTES: usize = 1_000;
 const FORMER_TAGS: usize = 8;
 const FIRST_RETRY: Duration = Duration::from_millis(500);
 /// The issuer signs a heartbeat every minute.
@@ -85,6 +88,8 @@ pub async fn run(session: &Session) -> Infallible {
     let (mut network, mut retry) = (session.client.network.clone(), None::<Duration>);
     loop {
         network.mark_unchanged();
+        session.note(Topic::Roots, session.client.renew_roots().err().map(|error| format!("{error:#}")));
+        session.judge_server().await;
         // After a failure the poll is not held, so that status soon shows whether the mirror is back.
         let Err(error) = poller.turn(retry.is_none()).await else {
             retry = None;
@@ -106,16 +111,15 @@ impl Poller<'_> {
     async fn turn(&mut self, may_wait: bool) -> Result<()> {
         let (session, source) = (self.session, &self.session.source);
         let overdue_at = Instant::now() + OVERDUE;
-        let is_paid = |left: Allowance| {
-            left.upkeep_bytes != Some(0) || (Instant::now() >= overdue_at && left.probe_us_per_byte.is_some())
-        };
-        while !is_paid(session.allowance().await) {
+        let is_paid = move |wiring: &mut Wiring| may_poll(wiring, Instant::now() >= overdue_at, !may_wait);
+        while !session.ask(is_paid).await {
             sleep(CACHED).await;
         }
         let awaits = session.ask(|wiring| wiring.node().awaits_heartbeat()).await;
         let confirm =
             if awaits || self.have_heartbeats_failed { source.poll.min(source.confirm) } else { source.confirm };
-        let wait = source.wait.min(confirm);
+        // An unanswered poll lasts as long as it asked to be held, so a server that has held none is asked for little.
+        let wait = source.wait.min(if self.holds { confirm } else { confirm.min(HELD) });
         if may_wait && self.tag.is_some() {
             // Now, if the next chance would come too late.
             let next_chance = if self.holds { wait } else { source.poll };
@@ -129,7 +133,7 @@ impl Poller<'_> {
         let (began, wait) = (Instant::now(), Some(wait).filter(|_| may_wait && self.tag.is_some()));
         let round = self.round.clone();
         let answer = self.poll(wait).await.context("cannot get its head");
-        let was_held = wait.is_some_and(|wait| began.elapsed() >= HELD.min(wait));
+        let was_held = self.holds && wait.is_some_and(|wait| began.elapsed() >= HELD.min(wait));
         if was_held {
             self.cuts = if answer.is_ok() { 0 } else { self.cuts + 1 };
             let problem = "long polls are cut off before their end: set wait= below the limit of the proxy or the NAT";
@@ -162,8 +166,13 @@ impl Poller<'_> {
             self.tag.as_ref().zip(wait).map(|(tag, wait)| format!("?after={tag}&wait={}{round}", wait.as_secs()));
         let (path, header) = (format!("{HEAD}{}", query.unwrap_or_default()), self.etag.clone());
         let header = header.map(|etag| (IF_NONE_MATCH, etag));
-        let mut reply = self.session.client.get(&path, header, wait.unwrap_or_default()).await?;
-        let bytes = reply.whole(MAGIC_START).await?;
+        let reply = self.session.client.get(&path, header, wait.unwrap_or_default()).await;
+        if reply.is_err() && wait.is_some() {
+            // A cache's worker that has died keeps its lock on that address. All who were waiting there choose the same next.
+            self.round = Some(Head::tag(path.as_bytes()));
+        }
+        let mut reply = reply?;
+        let bytes = read(self.session, &mut reply).await?;
         if reply.response.status() == StatusCode::NOT_MODIFIED && self.etag.is_some() {
             return Ok(Answer::Unchanged);
         }
@@ -220,7 +229,8 @@ impl Poller<'_> {
 
     async fn fetch_heartbeats(&mut self) {
         let fetch = async {
-            let bytes = self.session.client.get(HEARTBEATS, None, Duration::ZERO).await?.whole(MAGIC_START).await?;
+            let mut reply = self.session.client.get(HEARTBEATS, None, Duration::ZERO).await?;
+            let bytes = read(self.session, &mut reply).await?;
             Heartbeats::from_bytes(&bytes).map_err(in_words)
         };
         let heartbeats = fetch.await;
@@ -238,6 +248,26 @@ impl Poller<'_> {
             is_stale.map_or_else(|error| Some(format!("{error:#}")), |is_stale| is_stale.then(|| STALE.into()));
         self.session.note(Topic::Heartbeats, problem);
     }
+}
+
+/// Whether the budget pays for a poll. One that is overdue after a failure may run up a debt, while that is far from the cap.
+fn may_poll(wiring: &Wiring, is_overdue: bool, has_failed: bool) -> bool {
+    wiring.meter().is_none_or(|meter| {
+        let left = meter.allowance();
+        let can_spare = left.probe_us_per_byte.is_some() || (has_failed && meter.is_mostly_unspent());
+        meter.longest_answer_bytes() > 0 && (left.upkeep_bytes != Some(0) || (is_overdue && can_spare))
+    })
+}
+
+/// A head or heartbeats. With a budget, it stops at padding, and at what would pass the cap.
+async fn read(session: &Session, reply: &mut Reply<'_>) -> Result<Vec<u8>> {
+    let most_bytes = session.ask(|wiring| wiring.meter().map(Meter::longest_answer_bytes)).await;
+    let is_padded = |body: &[u8]| {
+        let head = Head::from_bytes(body).map(|head| head.to_bytes());
+        let known = head.or_else(|_| Heartbeats::from_bytes(body).map(|heartbeats| heartbeats.to_bytes()));
+        known.is_ok_and(|known| body.len() > known.len() + UNKNOWN_BYTES)
+    };
+    reply.until(MAGIC_START, |body| most_bytes.is_some_and(|most| body.len() as u64 > most || is_padded(body))).await
 }
 
 /// Gives the node a mirror's heartbeats, and says whether the issuer's is stale.

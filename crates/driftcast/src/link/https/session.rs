@@ -30,6 +30,7 @@ pub struct Health {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Topic {
     Head,
+    Roots,
     LongPolls,
     Behind,
     Heartbeats,
@@ -59,7 +60,12 @@ impl Session {
     /// Runs `question` on the node's thread. It never returns once the daemon has stopped, and is then dropped.
     pub async fn ask<T: Send + 'static>(&self, question: impl FnOnce(&mut Wiring) -> T + Send + 'static) -> T {
         let (answer, answered) = oneshot::channel();
-        let _ = self.questions.send(Box::new(move |wiring| drop(answer.send(question(wiring)))));
+        let signed_s = self.client.signed_s.clone();
+        let _ = self.questions.send(Box::new(move |wiring| {
+            // Each request follows some question, so TLS has the time before it needs it.
+            signed_s.store(wiring.node().signed_time().unix_ms() as u64 / 1_000, Ordering::Relaxed);
+            drop(answer.send(question(wiring)));
+        }));
         self.waker.wake();
         match answered.await {
             Ok(answer) => answer,
@@ -69,10 +75,16 @@ impl Session {
 
     /// What the link's budget has left.
     pub async fn allowance(&self) -> Allowance {
-        let (allowance, signed) = self.ask(|wiring| (wiring.allowance(), wiring.node().signed_time())).await;
-        // Each poll begins with this, so TLS has the time before it needs it.
-        self.client.signed_s.store(signed.unix_ms() as u64 / 1_000, Ordering::Relaxed);
-        allowance
+        self.ask(|wiring| wiring.allowance()).await
+    }
+
+    /// Looks for another server while this one fails or is stale.
+    pub async fn judge_server(&self) {
+        let has = |topic| locked(&self.health).problems.contains_key(&topic);
+        match [Topic::Head, Topic::Behind, Topic::Heartbeats, Topic::Fetch].into_iter().any(has) {
+            true => self.client.move_on().await,
+            false => self.client.addresses.settle(),
+        }
     }
 
     /// Sets or clears a problem.

@@ -3,14 +3,14 @@
 //! A certificate must lead to a trusted root and name the host. Its dates pass by the device's clock, or else if it had
 //! not expired when the issuer last signed. Bundles are signed, so TLS guards only the token and what is asked for.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{WebPkiServerVerifier, verify_server_name};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{CertificateError, ClientConfig, DigitallySignedStruct, Error, RootCertStore, SignatureScheme};
@@ -22,38 +22,67 @@ const MAX_CA_BYTES: u64 = 4_000_000;
 /// Each try finds the dates of one more certificate of the chain.
 const MOST_TRIES: usize = 8;
 
+type Certificate = CertificateDer<'static>;
+
+/// Trusts the roots in a file, or else the system's.
+pub struct Settings {
+    ca: Option<PathBuf>,
+    roots: Vec<Certificate>,
+    signed_s: Arc<AtomicU64>,
+    /// It is kept while the roots are the same, since it has the sessions that can be resumed.
+    pub config: Arc<ClientConfig>,
+}
+
 #[derive(Debug)]
 struct Verifier {
     strict: Arc<WebPkiServerVerifier>,
+    /// The certificates that `ca=` names.
+    named: Vec<Certificate>,
     /// The issuer's newest signed time, in seconds since 1970.
     signed_s: Arc<AtomicU64>,
 }
 
-/// Settings that trust the roots in `ca`, or else the system's.
-pub fn config(ca: Option<&Path>, signed_s: Arc<AtomicU64>) -> Result<ClientConfig> {
-    let mut roots = RootCertStore::empty();
-    match ca {
-        Some(file) => add_file(&mut roots, file).with_context(|| format!("CA file {}", file.display()))?,
-        None => drop(roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs)),
+impl Settings {
+    pub fn new(ca: Option<PathBuf>, signed_s: Arc<AtomicU64>) -> Result<Self> {
+        let roots = read_roots(ca.as_deref())?;
+        Ok(Self { config: config(&roots, ca.is_some(), signed_s.clone())?.into(), ca, roots, signed_s })
     }
+
+    /// Reads the roots again, and says whether they have changed. After a failure the old ones stay.
+    pub fn renew(&mut self) -> Result<bool> {
+        let has_changed = read_roots(self.ca.as_deref())? != self.roots;
+        if has_changed {
+            *self = Self::new(self.ca.clone(), self.signed_s.clone())?;
+        }
+        Ok(has_changed)
+    }
+}
+
+fn config(certificates: &[Certificate], are_named: bool, signed_s: Arc<AtomicU64>) -> Result<ClientConfig> {
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(certificates.iter().cloned());
     ensure!(!roots.is_empty(), "the system has no root certificates; install ca-certificates, or give ca=FILE");
+    let named = if are_named { certificates.into() } else { Vec::new() };
     #[expect(deprecated, reason = "ring has no post-quantum key exchange, which would add 2 kB to each connection")]
     let provider = Arc::new(rustls::crypto::ring::default_provider());
     let strict = WebPkiServerVerifier::builder_with_provider(roots.into(), provider.clone()).build()?;
     Ok(ClientConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()?
         .dangerous()
-        .with_custom_certificate_verifier(Arc::new(Verifier { strict, signed_s }))
+        .with_custom_certificate_verifier(Arc::new(Verifier { strict, named, signed_s }))
         .with_no_client_auth())
 }
 
-fn add_file(roots: &mut RootCertStore, file: &Path) -> Result<()> {
-    let text = files::read_text(file, MAX_CA_BYTES).context("it must be PEM text")?;
-    for certificate in CertificateDer::pem_slice_iter(text.as_bytes()) {
-        roots.add(certificate?)?;
-    }
-    ensure!(!roots.is_empty(), "it has no PEM certificate");
-    Ok(())
+fn read_roots(ca: Option<&Path>) -> Result<Vec<Certificate>> {
+    let Some(file) = ca else { return Ok(rustls_native_certs::load_native_certs().certs) };
+    let read = || {
+        let text = files::read_text(file, MAX_CA_BYTES).context("it must be PEM text")?;
+        let roots = Certificate::pem_slice_iter(text.as_bytes()).collect::<Result<Vec<_>, _>>()?;
+        roots.iter().try_for_each(|root| RootCertStore::empty().add(root.clone()))?;
+        ensure!(!roots.is_empty(), "it has no PEM certificate");
+        Ok(roots)
+    };
+    read().with_context(|| format!("CA file {}", file.display()))
 }
 
 impl ServerCertVerifier for Verifier {
@@ -66,7 +95,13 @@ impl ServerCertVerifier for Verifier {
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
         use CertificateError::{ExpiredContext, NotValidYetContext};
-        let at = |time| self.strict.verify_server_cert(own, chain, name, ocsp, time);
+        let at = |time| match self.strict.verify_server_cert(own, chain, name, ocsp, time) {
+            // OpenSSL marks a self-signed certificate as an authority. The library refuses that, after it has checked the dates.
+            Err(Error::InvalidCertificate(CertificateError::Other(_))) if self.named.contains(own) => {
+                verify_server_name(&own.try_into()?, name).map(|()| ServerCertVerified::assertion())
+            }
+            outcome => outcome,
+        };
         let mut outcome = at(now);
         if let Err(Error::InvalidCertificate(ExpiredContext { .. } | NotValidYetContext { .. })) = outcome {
             // The true time is the signed one or later, so look for the first such time at which the chain holds.

@@ -9,7 +9,7 @@ pub const PROBE_GAP_US: (u64, u64) = (1_000_000, 50_000_000);
 /// A peer is doubted after two timeouts, but no sooner than a cellular modem takes to wake its radio.
 const DOUBT_US: u64 = 2_000_000;
 /// A peer that is doubted for this long is silent, and is sent only probes and urgent frames.
-const SILENT_US: u64 = 10_000_000;
+pub const SILENT_US: u64 = 10_000_000;
 const LONGEST_ROUND_TRIP_US: u64 = 90_000_000;
 /// News of the network starts the pauses afresh at most this often, since some hosts have such news all day.
 const RESTART_GAP_US: u64 = 60_000_000;
@@ -69,6 +69,11 @@ impl Answers {
         (self.awaited_since, self.challenge, self.echo_gap_us) = (None, None, ECHO_GAP_US);
     }
 
+    /// Whether the peer has only just let this end in and still answers, so that a challenge is probably forged.
+    pub fn has_just_let_in(&self, now: Uptime, timeout_us: u64) -> bool {
+        self.challenge.is_none() && now < self.next_echo + SILENT_US && !self.is_doubted(now, timeout_us)
+    }
+
     /// Returns whether to echo the challenge.
     pub fn note_challenge(&mut self, now: Uptime) -> bool {
         if now < self.next_echo {
@@ -106,6 +111,12 @@ impl Answers {
     pub fn is_doubted(&self, now: Uptime, timeout_us: u64) -> bool {
         let is_late = |(since, usual_us): (Uptime, u64)| now.since(since) >= DOUBT_US.max(2 * usual_us);
         self.awaited_since.is_some_and(|since| is_late((since, timeout_us))) && self.challenge.is_none_or(is_late)
+    }
+
+    /// Whether echoes have had their time on a path that has been measured. An outage before the first challenge adds none.
+    pub fn are_echoes_refused(&self, now: Uptime, timeout_us: u64) -> bool {
+        let challenge = self.challenge.map(|(at, round_trip_us)| (at, round_trip_us.min(timeout_us)));
+        Self { challenge, ..*self }.is_doubted(now, timeout_us)
     }
 
     pub fn is_silent(&self, now: Uptime, timeout_us: u64) -> bool {

@@ -4,12 +4,13 @@ use driftcast_core::node::Traffic;
 
 use super::peer::{Past, Role};
 use super::port::Port;
+use super::trial::Standing;
 use super::{PeerId, Udp};
 use crate::link::control::Control;
 use crate::link::datagram::{self, BATCH_DATAGRAMS, Target};
 use crate::link::door::{Limits, Verdict};
 use crate::link::gateway::Pass;
-use crate::link::{Direction, Inbox, Wiring};
+use crate::link::{Direction, Inbox, Wiring, seal};
 
 /// The most frames that a gateway's node takes in one turn.
 const PASSED_FRAMES: usize = 128;
@@ -56,7 +57,12 @@ impl Udp {
             Pass::Stranger => _ = self.take_from_stranger(wiring, frame),
             Pass::Open(guest) => _ = pool.peer_of(wiring, &mut self.table, port, (from, guest)),
             Pass::ToLink(guest) => match pool.peer_of(wiring, &mut self.table, port, (from, guest)) {
-                Some(id) => self.take_from_peer(wiring, port, id, frame, guest.is_asked),
+                Some(id) => {
+                    self.table.follow_row(id, guest.habits.seal);
+                    if let Some(frame) = self.table.screen(wiring.now.uptime, id, frame) {
+                        self.take_from_peer(wiring, port, id, frame, guest.is_asked);
+                    }
+                }
                 None => _ = self.take_from_stranger(wiring, frame),
             },
         }
@@ -82,9 +88,21 @@ impl Udp {
             self.named[place].move_to(wiring, &mut self.table, port, address);
         }
         if let Some(id) = self.table.at_address(address, reached_at).filter(|_| is_two_way) {
+            let Some(frame) = self.table.screen(wiring.now.uptime, id, frame) else {
+                if seal::is_knock(frame) {
+                    self.admit(wiring, port, from, frame);
+                } else {
+                    wiring.counts().dropped_frames += 1;
+                }
+                return;
+            };
             let asks = self.pool.is_none() && self.table.hear_claim(wiring, id, frame);
-            self.take_from_peer(wiring, port, id, frame, asks);
-            owner.inspect(|&place| self.named[place].judge_trial(wiring, &mut self.table, port));
+            let named = owner.map(|place| (place, Standing::of(wiring)));
+            let traffic = self.take_from_peer(wiring, port, id, frame, asks);
+            traffic.inspect(|&traffic| wiring.bill_received(wire_bytes, traffic));
+            if let Some(((place, old), traffic)) = named.zip(traffic) {
+                self.named[place].judge(wiring, &mut self.table, port, (address, old, traffic));
+            }
             return;
         }
         let traffic = self.take_from_stranger(wiring, frame);
@@ -97,25 +115,37 @@ impl Udp {
     }
 
     /// A reply `asks` the peer for its gaps.
-    fn take_from_peer(&mut self, wiring: &mut Wiring, port: &mut Port, id: PeerId, frame: &[u8], asks: bool) {
+    fn take_from_peer(
+        &mut self,
+        wiring: &mut Wiring,
+        port: &mut Port,
+        id: PeerId,
+        frame: &[u8],
+        asks: bool,
+    ) -> Option<Traffic> {
         self.table.update(wiring, id, |peer, wiring| {
             let address = peer.address;
             let may_answer =
                 |wiring: &Wiring, bytes, traffic| self.door.may_answer(&Limits::of(wiring), address, bytes, traffic);
-            let traffic = peer.take(wiring, port, frame, asks, may_answer);
-            wiring.bill_received(frame.len() + datagram::overhead_bytes(address), traffic);
-        });
+            peer.take(wiring, port, frame, asks, may_answer)
+        })
     }
 
     fn take_from_stranger(&self, wiring: &mut Wiring, frame: &[u8]) -> Option<Traffic> {
         self.strangers.filter(|_| Control::parse(frame).is_none()).map(|strangers| wiring.deliver(strangers, frame))
     }
 
-    /// Challenges a stranger, or gives a link to one that has echoed its cookie.
+    /// Challenges a stranger, or gives a link to one that has echoed its cookie. A peer that has lost its word is a stranger
+    /// until then, and keeps its link.
     fn admit(&mut self, wiring: &mut Wiring, port: &mut Port, from @ (address, reached_at): Target, frame: &[u8]) {
         match self.door.judge(&Limits::of(wiring), &self.cookies, address, frame) {
-            Verdict::Admit { round_trip_us } => {
-                let past = Past { rtt_us: Some(round_trip_us), ..Past::default() };
+            Verdict::Admit { round_trip_us, word } => {
+                if let Some(id) = self.table.at_address(address, reached_at) {
+                    self.table.update(wiring, id, |peer, _| peer.seal.hear_echo(word));
+                    return;
+                }
+                let mut past = Past { rtt_us: Some(round_trip_us), ..Past::default() };
+                past.seal.hear_echo(word);
                 // With no route back just now, it is challenged again at its next poll.
                 if let Err(error) = self.table.add(wiring, port, Role::Guest { reached_at }, address, past) {
                     wiring.count_send_error(&error);

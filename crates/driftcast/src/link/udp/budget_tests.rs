@@ -50,6 +50,12 @@ impl Gateway {
     }
 }
 
+pub fn new_node(seed: u64) -> Node {
+    let trust = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1/trust.json");
+    let recovered = Recovered::enrolled(crate::files::read_trust(trust.as_ref()).unwrap());
+    Node::restore(Default::default(), recovered, seed, Now::default())
+}
+
 struct Truck {
     link: Link,
     node: Node,
@@ -64,11 +70,10 @@ impl Truck {
     fn spent(names: &[&[Option<u32>]], seed: u64) -> Self {
         fastrand::seed(seed);
         let (data, now) = (tempfile::tempdir().unwrap(), Now::default());
-        let trust = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1/trust.json");
-        let recovered = Recovered::enrolled(crate::files::read_trust(trust.as_ref()).unwrap());
-        let mut node = Node::restore(Default::default(), recovered, seed, now);
+        let mut node = new_node(seed);
         let peers = vec!["127.0.0.1:1".to_owned(); names.len()];
-        let mut udp = Udp::new("127.0.0.1:0", &peers, data.path(), &Waker::unheard().unwrap()).unwrap();
+        let bind = vec!["127.0.0.1:0".parse().unwrap()];
+        let mut udp = Udp::new("127.0.0.1:0", &bind, &peers, data.path(), &Waker::unheard().unwrap()).unwrap();
         let mut gateways = Vec::new();
         for (named, entries) in udp.named.iter_mut().zip(names) {
             let own = Vec::from_iter(entries.iter().copied().map(Gateway::new));
@@ -81,7 +86,8 @@ impl Truck {
         while wiring.charge(100, Traffic::Ordinary) {}
         assert!(wiring.charge(40_000, Traffic::Urgent));
         wiring.bill_received(250_000, Traffic::Ordinary);
-        let link = Link { spec, transport: Box::new(udp), accounts, burst: Default::default(), is_behind: false };
+        let resolved = crate::link::Resolved { spec, bind };
+        let link = Link { resolved, transport: Box::new(udp), accounts, burst: Default::default(), is_behind: false };
         Self { link, node, now, inbox: Inbox::default(), gateways, _data: data }
     }
 

@@ -13,6 +13,7 @@ use super::frame_size::{FrameSize, Large};
 use super::tally::Tally;
 use super::window::{Sample, Window};
 use crate::link::control::{self, Control, HEADER_BYTES};
+use crate::link::seal;
 
 const POLLS_PER_WINDOW: u64 = 8;
 const MAX_POLL_GAP_FRAMES: u64 = 64;
@@ -237,6 +238,16 @@ impl Flow {
         self.polls.front().map(|poll| poll.at)
     }
 
+    /// Gives the poll that has just been made another id. If an earlier one has that too, a report is for the later.
+    pub fn rename_poll(&mut self, id: u32) -> Control {
+        self.polls.back_mut().into_iter().for_each(|poll| poll.id = id);
+        Control::Poll { id, padded_to: 0 }
+    }
+
+    pub fn awaits(&self, id: u32) -> bool {
+        self.polls.iter().any(|poll| poll.id == id)
+    }
+
     pub fn receive(&mut self, len: usize) {
         self.received_bytes = control::count_frame(self.received_bytes, len);
         (self.timeouts, self.passes) = (0, 0);
@@ -250,7 +261,7 @@ impl Flow {
 
     /// Returns whether the report answers a poll of ours.
     pub fn take_report(&mut self, now: Uptime, id: u32, received_bytes: u32) -> bool {
-        let Some(skipped) = self.polls.iter().position(|poll| poll.id == id) else { return false };
+        let Some(skipped) = self.polls.iter().rposition(|poll| poll.id == id) else { return false };
         let poll = self.polls[skipped];
         self.polls.drain(..=skipped);
         if self.is_stalled() {
@@ -321,7 +332,7 @@ impl Flow {
         if self.polls.len() == MAX_POLLS {
             self.polls.pop_front();
         }
-        let id = self.ids.u32(..);
+        let id = seal::marked_id(self.ids.u32(..));
         self.received_when_polled = self.received_bytes;
         let (sent, in_flight_bytes) = (self.sent, self.in_flight_bytes());
         let finds_base = std::mem::take(&mut self.is_refilling);

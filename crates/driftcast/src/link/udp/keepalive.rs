@@ -31,8 +31,12 @@ pub struct Keepalive {
     sent: Option<(Uptime, f64)>,
     /// Whether the last followed another within the life of one NAT entry.
     is_established: bool,
+    /// Whether the next is due at once.
+    pub is_called_for: bool,
     /// When one last asked for a heartbeat.
     asked_at: Uptime,
+    /// When the peer last brought a heartbeat that was new and genuine.
+    pub confirmed_at: Option<Uptime>,
     /// What the last reply said. `None` before the first, and for an earlier release.
     pub heartbeat_age_us: Option<u64>,
     pub is_crowded: bool,
@@ -52,6 +56,10 @@ impl Keepalive {
         Self { theirs: Some((terms, false)), ..Self::default() }
     }
 
+    pub fn terms(&self) -> Option<Terms> {
+        self.theirs.map(|(terms, _)| terms)
+    }
+
     /// Whether the peer has said that it pays by the byte.
     pub fn is_metered(&self) -> bool {
         self.theirs.is_some_and(|(terms, _)| terms.is_metered)
@@ -64,7 +72,7 @@ impl Keepalive {
 
     /// When the next is due to a peer that answers. Each frame costs `overhead_bytes` more than its length.
     pub fn due_at(&self, wiring: &Wiring, overhead_bytes: usize) -> Uptime {
-        let Some((sent_at, jitter)) = self.sent else { return Uptime(0) };
+        let Some((sent_at, jitter)) = self.sent.filter(|_| !self.is_called_for) else { return Uptime(0) };
         let longest_us = match self.heartbeat_age_us {
             _ if !self.is_established => SECOND_PAUSE_US,
             Some(_) => LONGEST_PAUSE_US,
@@ -73,7 +81,7 @@ impl Keepalive {
         let pause_us = pause_us(wiring, overhead_bytes).min(longest_us);
         let kept_at = sent_at + (pause_us - (jitter * (pause_us / JITTER_DIVISOR) as f64) as u64);
         let again_at = self.asked_at + USUAL_PAUSE_US.max(affordable_us(wiring, overhead_bytes));
-        let ask_at = wiring.confirm_at().filter(|_| self.heartbeat_age_us.is_some());
+        let ask_at = wiring.confirm_at(self.confirmed_at).filter(|_| self.heartbeat_age_us.is_some());
         ask_at
             .map(|at| at.max(again_at))
             .into_iter()
@@ -106,14 +114,14 @@ impl Keepalive {
     /// Notes that one is sent, and returns its terms. A probe asks for no heartbeat, so that it is the smallest frame.
     pub fn send(&mut self, wiring: &Wiring, overhead_bytes: usize, is_probe: bool) -> Terms {
         let now = wiring.now.uptime;
-        let is_overdue = wiring.spec().confirm_us.is_none()
-            && !wiring.is_holding_back()
-            && now.since(wiring.heartbeat_at()) > OVERDUE_US;
-        let is_due = is_overdue || wiring.confirm_at().is_some_and(|at| at <= now);
+        let is_overdue =
+            wiring.spec().confirm_us.is_none() && !wiring.is_holding_back() && wiring.heartbeat_age_us() > OVERDUE_US;
+        let is_due = is_overdue || wiring.confirm_at(self.confirmed_at).is_some_and(|at| at <= now);
         let asks = !is_probe && self.heartbeat_age_us.is_some() && is_due;
         let pause_us = pause_us(wiring, overhead_bytes);
         let follows = |(at, _)| (SECOND_PAUSE_US * 3 / 4..=pause_us * 6 / 5).contains(&now.since(at));
         self.is_established = self.sent.replace((now, fastrand::f64())).is_some_and(follows) && !is_probe;
+        self.is_called_for = false;
         self.asked_at = if asks { now } else { self.asked_at };
         Terms {
             pause_us,
@@ -151,7 +159,9 @@ impl Keepalive {
             },
             (None, Some(age_us)) => {
                 let is_fresh = |confirm_us: u64| age_us < confirm_us.min(control::OLDEST_HEARTBEAT_US);
-                let confirm_us = wiring.spec().confirm_us.or(self.is_crowded.then_some(OVERDUE_US));
+                // A crowd would all pass on the same heartbeat, but the issuer is where it comes from.
+                let is_one_of_many = self.is_crowded && !wiring.node().is_issuers();
+                let confirm_us = wiring.spec().confirm_us.or(is_one_of_many.then_some(OVERDUE_US));
                 Quiet {
                     heartbeats: confirm_us.is_some_and(is_fresh),
                     reports: !awaits_offer,

@@ -11,16 +11,22 @@ mod flow_tests;
 mod frame_size;
 mod guests;
 mod keepalive;
+mod lookups;
 mod named;
 mod peer;
 mod polls;
 mod pool;
 mod port;
 mod pushes;
+mod roll;
+mod search;
 mod spare;
+mod spot_checks;
 mod table;
 mod tally;
 mod teller;
+mod thrift;
+mod trial;
 mod window;
 
 use std::collections::BTreeMap;
@@ -38,14 +44,16 @@ use self::named::{Knock, Named};
 use self::pool::Pool;
 use self::port::Port;
 use self::spare::Spare;
+use self::spot_checks::SpotChecks;
 use self::table::Table;
+use super::capacity::Headcount;
 use super::control::Control;
 use super::cookie::{Cookies, KEY_LIFETIME_US};
 use super::datagram;
 use super::door::Door;
-use super::gateway::Gateway;
+use super::gateway::{Gateway, Register};
 use super::options::MAX_MTU;
-use super::resolve::{Name, look_up};
+use super::resolve::Name;
 use super::{Claims, Direction, Inbox, Transport, Wiring, at_start, outcome_of};
 use crate::host::Waker;
 
@@ -72,6 +80,7 @@ pub struct Udp {
     named: Vec<Named>,
     /// The place in `named` of the name that each address belongs to.
     owners: BTreeMap<SocketAddr, usize>,
+    spot_checks: SpotChecks,
     maintained_at: Option<Uptime>,
     table: Table,
     /// The last peer whose route was looked at in turn.
@@ -80,6 +89,8 @@ pub struct Udp {
     strangers: Option<LinkId>,
     /// `None` unless idle guests are rows. Every guest then has a link.
     pool: Option<Pool>,
+    /// What saves the guests if there is no pool.
+    register: Option<Register>,
     cookies: Cookies,
     keyed_at: Option<Uptime>,
     door: Door,
@@ -88,10 +99,9 @@ pub struct Udp {
 }
 
 impl Udp {
-    pub fn new(bind: &str, peers: &[String], data: &Path, waker: &Waker) -> anyhow::Result<Self> {
+    pub fn new(bind: &str, found: &[SocketAddr], peers: &[String], data: &Path, waker: &Waker) -> anyhow::Result<Self> {
         let mut bind = Name::new(bind);
-        // Looked up in place this once, so that a port in use stops the daemon before it starts.
-        bind.addresses = look_up(&bind.text);
+        bind.addresses = found.to_vec();
         let port = at_start(Port::open(&bind))?;
         let named: Vec<_> = peers.iter().map(|peer| Named::new(peer)).collect();
         if let Some(local) = port.as_ref().map(|port| port.socket.local)
@@ -110,11 +120,13 @@ impl Udp {
             may_move_at: Uptime(0),
             named,
             owners: BTreeMap::new(),
+            spot_checks: SpotChecks::default(),
             maintained_at: None,
             table: Table::new(),
             checked: PeerId(0),
             strangers: None,
             pool: None,
+            register: None,
             cookies,
             keyed_at: None,
             door,
@@ -184,6 +196,7 @@ impl Udp {
         }
         self.named.iter_mut().for_each(|named| _ = named.name.finish(now));
         self.share_addresses(wiring, port.socket.local);
+        self.plan_spot_checks(wiring);
         let is_any_lost = self.named.iter().any(|named| named.is_lost(now, &self.table));
         self.spare.take_if(|_| !is_any_lost);
         let (mut problems, may_move_port) = (Vec::new(), self.has_any_port() && now >= self.may_move_at);
@@ -193,7 +206,7 @@ impl Udp {
             let is_lost = if named.addresses.is_some() { named.is_lost(now, table) } else { is_any_lost };
             named.look_up(wiring, &self.waker, is_lost, may_be_back);
             problems.extend(named.connect(wiring, table, port).err());
-            named.seek_fresher(wiring, table, port);
+            named.seek_better(wiring, table, port);
             for id in Vec::from_iter(named.in_use().filter_map(|address| Some(table.configured(address)?.0))) {
                 table.update(wiring, id, |peer, wiring| peer.keepalive.notice_news(wiring));
             }
@@ -204,6 +217,15 @@ impl Udp {
         outcome_of(problems)
     }
 
+    /// A check is of use only to a truck that has another address to go to.
+    fn plan_spot_checks(&mut self, wiring: &mut Wiring) {
+        let has_choice = self.named.iter().any(|named| named.addresses.as_ref().is_some_and(|all| all.len() > 1));
+        let heartbeat = wiring.node().heartbeat().filter(|_| has_choice);
+        let heartbeat = heartbeat.map(|it| (it.counter, wiring.heartbeat_age_us(), it.statement().to_bytes().len()));
+        let (now, budget) = (wiring.now.uptime, wiring.spec().budget_bytes_per_day);
+        wiring.set_spot_checks(heartbeat.and_then(|it| self.spot_checks.period_us(now, it, budget)));
+    }
+
     /// Replaces the cookies' key when it is old, and looks after the rows. Only a port that others can name has any.
     fn maintain_guests(&mut self, wiring: &mut Wiring, port: &Port) -> io::Result<()> {
         let now = wiring.now.uptime;
@@ -211,8 +233,12 @@ impl Udp {
             self.cookies.rotate(now, &random_secret()?);
             self.keyed_at = Some(now);
         }
-        if self.has_any_port() || !Gateway::suits(wiring.spec()) {
+        self.table.trim(wiring, wiring.most_guests().links);
+        if self.has_any_port() || wiring.spec().direction != Direction::Both {
             return Ok(());
+        }
+        if !Gateway::suits(wiring.spec()) {
+            return self.keep_roll(wiring, port);
         }
         let pool = self.pool.get_or_insert_with(|| Pool::new(Gateway::new(wiring, self.cookies.clone(), &self.data)));
         pool.maintain(wiring, &mut self.table, port);
@@ -286,7 +312,7 @@ impl Transport for Udp {
         let has_moved = self.bind.poll(wiring.now.uptime, network_changed, &self.waker);
         let is_gone = |port: &mut Port| !self.bind.addresses.iter().any(|new| new.ip() == port.socket.local.ip());
         if has_moved && self.port.take_if(is_gone).is_some() {
-            (self.spare, self.pool) = (None, None);
+            (self.spare, self.pool, self.register) = (None, None, None);
             self.table.retain(wiring, |_| false);
         }
         let mut port = self.port.take().map_or_else(|| Port::open(&self.bind), Ok)?;
@@ -312,6 +338,13 @@ impl Transport for Udp {
         self.pool.as_ref().map_or(0, |pool| pool.gateway.rows().saturating_sub(self.table.guests()))
     }
 
+    fn guests(&self) -> Option<Headcount> {
+        let rows = self.pool.as_ref().map(|pool| pool.gateway.rows());
+        let links = self.table.guests();
+        let rows = rows.or(self.register.as_ref().map(|_| links));
+        (rows.is_some() || links > 0).then(|| Headcount { links, rows: rows.unwrap_or(0) })
+    }
+
     fn add_claims(&self, claims: &mut Claims) {
         match &self.pool {
             Some(pool) => pool.gateway.add_claims(claims),
@@ -322,6 +355,10 @@ impl Transport for Udp {
     fn named_peer_answers(&self, now: Uptime) -> Option<bool> {
         let answers = |named: &Named| named.peer(&self.table).is_some_and(|peer| peer.is_answering(now));
         self.named.iter().map(answers).max()
+    }
+
+    fn sound_peers(&mut self, wiring: &mut Wiring) -> Option<bool> {
+        self.named.iter().map(|named| named.sound(wiring, &mut self.table)).max()
     }
 
     fn receive(&mut self, wiring: &mut Wiring, inbox: &mut Inbox) {

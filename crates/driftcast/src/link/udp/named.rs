@@ -1,8 +1,9 @@
 //! A peer that the operator named: which of its addresses is in use, and the search for a better one.
 //!
 //! One address is used at a time, since two would bring the same bytes. While it is doubted, the others are knocked at,
-//! and the first that answers takes over. While its heartbeats are stale, another is tried beside it, and takes over
-//! only if it is fresher: when the issuer signs no heartbeats, all are equally stale, and a revocation must still pass.
+//! and the first that answers takes over. While it answers and does not deliver, the others are tried beside it. One
+//! takes over only if it does better: when the issuer signs no heartbeats, all are equally stale, and a revocation must
+//! still pass.
 
 use std::io;
 use std::net::SocketAddr;
@@ -11,30 +12,24 @@ use driftcast_core::Uptime;
 use driftcast_core::node::Traffic;
 
 use super::answers::probe_gap_us;
+use super::lookups::{Lookups, Service};
 use super::peer::{Past, Peer, Role};
 use super::port::Port;
+use super::search::{Search, Signs};
 use super::table::Table;
+use super::trial::{Standing, Trial};
 use crate::host::Waker;
-use crate::link::resolve::{self, Name};
+use crate::link::resolve::Name;
 use crate::link::{Direction, Wiring, control, datagram};
 
 /// Status names a peer that has not answered for this long.
 const PROBLEM_US: u64 = 60_000_000;
+/// The usual pause between polls, and time for one to be answered.
+const LATELY_US: u64 = control::USUAL_PAUSE_US + 15_000_000;
 /// Heartbeats come every minute, so by then two have been missed.
 const STALE_US: u64 = 160_000_000;
 /// One gateway is fresher than another if it is ahead by a whole heartbeat.
 const FRESHER_US: u64 = 64_000_000;
-/// The first trial waits for between these times, so that a gateway's trucks do not all arrive at another at once.
-const FIRST_TRIAL_US: (u64, u64) = (5_000_000, 20_000_000);
-const TRIAL_US: u64 = 20_000_000;
-/// A round of trials takes half of the stale time so far, within these bounds. The longest keeps the ten minutes.
-const ROUND_US: (u64, u64) = (60_000_000, 480_000_000);
-/// A budget paces a trial as probes of so many bytes. That is four times its cost, which leaves most to real probes.
-const TRIAL_BYTES: usize = 2_800;
-/// A name whose address works is looked up this often, and one whose address does not at most this often.
-const LOOKUP_GAP_US: (u64, u64) = (6 * 3_600_000_000, 10_000_000);
-/// A lookup costs as much as a dozen probes, so it waits this long for a few more of those.
-const LOOKUP_DELAY_US: u64 = 3_000_000;
 
 pub struct Named {
     pub name: Name,
@@ -42,19 +37,15 @@ pub struct Named {
     pub addresses: Option<Vec<SocketAddr>>,
     /// The address in use, or the last that was. It is in the table while there is a route to it.
     current: Option<SocketAddr>,
-    /// Counts the knocks and trials, which go round the addresses.
+    /// Counts the knocks, which go round the addresses.
     turn: usize,
     knock_at: Uptime,
     knocked_at: Uptime,
-    /// Since when heartbeats have been stale, and when to try another address.
-    stale: Option<(Uptime, Uptime)>,
-    /// The address that is being tried, and until when.
-    trial: Option<(SocketAddr, Uptime)>,
-    looked_up_at: Option<Uptime>,
-    /// Since when no address has worked.
-    lost_since: Option<Uptime>,
-    /// Whether the network has changed since then and since the last lookup.
-    has_network_changed: bool,
+    search: Search,
+    trials: Vec<Trial>,
+    /// Decides the order in which this truck tries the addresses.
+    order_seed: u64,
+    lookups: Lookups,
 }
 
 /// Where to send a poll that asks whether anybody is there.
@@ -65,22 +56,9 @@ pub enum Knock {
 
 impl Named {
     pub fn new(text: &str) -> Self {
-        let (addresses, current, turn, knock_at, stale, trial, looked_up_at, lost_since, has_network_changed) =
-            Default::default();
-        let (name, knocked_at) = (Name::new(text), Uptime(0));
-        Self {
-            name,
-            addresses,
-            current,
-            turn,
-            knock_at,
-            knocked_at,
-            stale,
-            trial,
-            looked_up_at,
-            lost_since,
-            has_network_changed,
-        }
+        let (addresses, current, turn, knock_at, knocked_at, search, trials, lookups) = Default::default();
+        let (name, order_seed) = (Name::new(text), fastrand::u64(..));
+        Self { name, addresses, current, turn, knock_at, knocked_at, search, trials, order_seed, lookups }
     }
 
     pub fn peer<'a>(&self, table: &'a Table) -> Option<&'a Peer> {
@@ -88,21 +66,21 @@ impl Named {
     }
 
     /// The addresses that are peers, or would be if there were a route.
-    pub fn in_use(&self) -> impl Iterator<Item = SocketAddr> + use<> {
-        self.current.into_iter().chain(self.trial.map(|(address, _)| address))
+    pub fn in_use(&self) -> impl Iterator<Item = SocketAddr> {
+        self.current.into_iter().chain(self.trials.iter().map(|trial| trial.address))
     }
 
     /// Takes the name's share of the addresses. Their order does not matter, since name servers rotate it.
     pub fn own(&mut self, wiring: &mut Wiring, table: &mut Table, addresses: Option<Vec<SocketAddr>>) {
         let is_gone = |address: &SocketAddr| !addresses.iter().flatten().any(|own| own == address);
-        let gone = [self.current.take_if(|it| is_gone(it)), self.trial.take_if(|it| is_gone(&it.0)).map(|it| it.0)];
-        gone.into_iter().flatten().for_each(|address| _ = leave(wiring, table, address));
+        self.current.take_if(|it| is_gone(it)).inspect(|&address| _ = leave(wiring, table, address));
+        self.end_trials(wiring, table, |trial| is_gone(&trial.address));
         if let Some(new) =
             addresses.iter().flatten().find(|new| !self.addresses.iter().flatten().any(|old| old == *new))
         {
             let others = addresses.iter().flatten().filter(|address| Some(**address) != self.current);
             (self.turn, self.knock_at) = (others.take_while(|other| *other != new).count(), Uptime(0));
-            self.stale.iter_mut().for_each(|(_, trial_at)| *trial_at = wiring.now.uptime);
+            self.search.hurry();
         }
         self.addresses = addresses;
     }
@@ -119,7 +97,7 @@ impl Named {
             return if has_waited { Err(io::Error::other(format!("{text} {what}"))) } else { Ok(()) };
         }
         let Some(addresses) = self.addresses.as_ref().filter(|_| !self.name.is_pending()) else { return Ok(()) };
-        self.trial.take().inspect(|&(address, _)| _ = leave(wiring, table, address));
+        self.trials.drain(..).for_each(|trial| _ = leave(wiring, table, trial.address));
         let mut failure = io::Error::other("its name has no address that this link can use");
         for address in self.current.into_iter().chain(addresses.iter().copied()) {
             match table.add(wiring, port, Role::Configured, address, Past::default()) {
@@ -138,31 +116,25 @@ impl Named {
         self.addresses.is_some() && self.peer(table).is_none_or(|peer| peer.is_doubted(now))
     }
 
+    /// See [`Link::sound_peers`](crate::link::Link::sound_peers).
+    pub fn sound(&self, wiring: &mut Wiring, table: &mut Table) -> bool {
+        let now = wiring.now.uptime;
+        let Some((id, peer)) = self.current.and_then(|address| table.configured(address)) else { return false };
+        let (quiet_us, is_answering) = (now.since(peer.heard_at), peer.is_answering(now));
+        if quiet_us >= control::USUAL_PAUSE_US {
+            table.update(wiring, id, |peer, _| peer.keepalive.is_called_for = true);
+        }
+        is_answering && quiet_us < LATELY_US
+    }
+
     /// Looks the name up, if that is due and the budget pays. `is_lost` says that a new address is needed.
     pub fn look_up(&mut self, wiring: &mut Wiring, waker: &Waker, is_lost: bool, network_changed: bool) {
-        let (now, bytes) = (wiring.now.uptime, self.name.lookup_bytes());
-        self.lost_since = is_lost.then(|| self.lost_since.unwrap_or(now));
-        self.has_network_changed = is_lost && (self.has_network_changed || network_changed);
-        let (least_us, most_us) = match self.name.addresses[..] {
-            [] => (resolve::FIRST_RETRY_US, resolve::LAST_RETRY_US),
-            _ => (LOOKUP_GAP_US.1, resolve::REFRESH_US),
+        let service = match (is_lost, self.search.is_on()) {
+            (true, _) => Service::Lost,
+            (false, true) => Service::Poor,
+            (false, false) => Service::Good,
         };
-        let gap_us = |last: Uptime| match self.lost_since {
-            Some(_) if self.has_network_changed => least_us,
-            Some(since) if now.since(since) < LOOKUP_DELAY_US && !self.name.addresses.is_empty() => LOOKUP_GAP_US.0,
-            Some(since) => (last.since(since) / 2).clamp(least_us, most_us),
-            // A beam never hears that its peer has moved.
-            None if self.stale.is_some() || wiring.spec().direction == Direction::Send => most_us,
-            None => LOOKUP_GAP_US.0,
-        };
-        // Lookups leave half of the budget's share to probes, unless there is no address to probe.
-        let paced_bytes = if self.name.addresses.is_empty() { bytes / 8 } else { 2 * bytes };
-        let is_due =
-            self.looked_up_at.is_none_or(|last| now.since(last) >= gap_us(last).max(wiring.probe_gap_us(paced_bytes)));
-        let has_turn = self.name.may_start() && is_due && self.looked_up_at.is_none_or(|at| wiring.ask_to_probe(at));
-        let traffic = if self.looked_up_at.is_some() { Traffic::Probe } else { Traffic::Ordinary };
-        if has_turn && wiring.charge(bytes, traffic) {
-            (self.looked_up_at, self.has_network_changed) = (Some(now), false);
+        if self.lookups.take_turn(wiring, &self.name, service, network_changed) {
             self.name.start(waker.clone());
         }
     }
@@ -190,46 +162,77 @@ impl Named {
     pub fn move_to(&mut self, wiring: &mut Wiring, table: &mut Table, port: &Port, address: SocketAddr) {
         let left = self.current.replace(address).and_then(|old| leave(wiring, table, old));
         let past = Past { awaited_since: left.and_then(|peer| peer.answers.awaited_since()), ..Past::default() };
-        self.stale = None;
-        self.trial.take_if(|(tried, _)| *tried == address);
+        self.search.note_move();
+        self.trials.retain(|trial| trial.address != address);
+        self.trials
+            .iter_mut()
+            .for_each(|trial| *trial = Trial::new(trial.address, wiring.now.uptime, trial.seeks_heartbeat));
         if table.configured(address).is_none() {
             let _ = table.add(wiring, port, Role::Configured, address, past);
         }
     }
 
-    /// Starts and ends the trials of other addresses, while heartbeats are stale.
-    pub fn seek_fresher(&mut self, wiring: &mut Wiring, table: &mut Table, port: &Port) {
-        let now = wiring.now.uptime;
-        self.trial.take_if(|(_, until)| now >= *until).inspect(|&(address, _)| _ = leave(wiring, table, address));
-        let is_stale = self.peer(table).is_some_and(|peer| peer.is_answering(now) && seems_stale(wiring, peer));
-        let first = || (now, now + fastrand::u64(FIRST_TRIAL_US.0..=FIRST_TRIAL_US.1));
-        self.stale = is_stale.then(|| self.stale.unwrap_or_else(first));
-        let Some((since, _)) = self.stale.filter(|(_, trial_at)| now >= *trial_at && self.trial.is_none()) else {
+    /// Starts and ends the trials of other addresses, while the one in use does not deliver.
+    pub fn seek_better(&mut self, wiring: &mut Wiring, table: &mut Table, port: &Port) {
+        if wiring.spec().direction != Direction::Both {
             return;
+        }
+        let (now, allowance) = (wiring.now.uptime, wiring.allowance());
+        self.end_trials(wiring, table, |trial| now >= trial.ends_at);
+        // A spent budget is sent no routine release, and a heartbeat does not say which are urgent.
+        let releases = if wiring.is_holding_back() { 0 } else { wiring.node().lacked_releases() };
+        let ([urgent_bytes, routine_bytes], peer) = (wiring.node_mut().lacked_bytes(allowance), self.peer(table));
+        let seeks_heartbeat = peer.is_some_and(|peer| owes_heartbeat(wiring, peer));
+        let signs = Signs {
+            is_lost: peer.is_none_or(|peer| peer.link.is_none() || peer.is_doubted(now)),
+            stale: [seeks_heartbeat, peer.and_then(admitted_age_us).is_some()],
+            lacked: [releases, urgent_bytes, routine_bytes],
+            rate_bps: Some(wiring.spec().rate_bps),
         };
-        let others = Vec::from_iter(self.others());
-        let Some(place) = self.turn.checked_rem(others.len()) else { return };
-        self.turn += 1;
-        if table.add(wiring, port, Role::Configured, others[place], Past::default()).is_ok() {
-            let gap_us = (now.since(since) / 2).clamp(ROUND_US.0, ROUND_US.1) / others.len() as u64;
-            self.stale = Some((since, now + gap_us.max(wiring.probe_gap_us(TRIAL_BYTES))));
-            self.trial = Some((others[place], now + TRIAL_US));
+        if let Some(address) = self.search.next(now, signs, &self.round(), wiring.spec().budget_bytes_per_day)
+            && table.add(wiring, port, Role::Configured, address, Past::default()).is_ok()
+        {
+            self.trials.retain(|trial| trial.address != address);
+            self.trials.push(Trial::new(address, now, seeks_heartbeat));
         }
     }
 
-    /// Moves to the address on trial, if it has proved better. That must not wait, or the node would pass its
-    /// heartbeat on, and the stale gateway would seem fresh to its other trucks.
-    pub fn judge_trial(&mut self, wiring: &mut Wiring, table: &mut Table, port: &Port) {
-        let tried = self.trial.and_then(|(address, _)| table.configured(address));
-        let (Some((_, tried)), Some(current), now) = (tried, self.peer(table), wiring.now.uptime) else { return };
-        let is_fresher = match (current.keepalive.heartbeat_age_us, tried.keepalive.heartbeat_age_us) {
-            (Some(age_us @ STALE_US..), Some(tried_age_us)) => tried_age_us + FRESHER_US <= age_us,
-            // An earlier release gives no age, and any gateway can give a false one.
-            _ => tried.has_brought_heartbeat,
-        };
-        if is_fresher || (current.is_doubted(now) && tried.is_answering(now)) {
-            self.move_to(wiring, table, port, tried.address);
+    /// Takes note of a frame `from` one of the addresses, before which the node stood at `old`. Moves to an address on
+    /// trial that has proved better. That must not wait, or the node would pass on what it brings, and the gateway in
+    /// use would seem sound to its other trucks.
+    pub fn judge(
+        &mut self,
+        wiring: &mut Wiring,
+        table: &mut Table,
+        port: &Port,
+        (from, old, traffic): (SocketAddr, Standing, Traffic),
+    ) {
+        for trial in self.trials.iter_mut().filter(|trial| trial.address == from || self.current == Some(from)) {
+            trial.credit(trial.address == from, [old, Standing::of(wiring)], traffic);
         }
+        let Some(trial) = self.trials.iter().find(|trial| trial.address == from) else { return };
+        let (Some((_, tried)), Some(current)) = (table.configured(from), self.peer(table)) else { return };
+        // Any gateway can give a false age, so an age counts only against one that admits to being stale.
+        let ages_us = tried.keepalive.heartbeat_age_us.zip(admitted_age_us(current));
+        let is_fresher = ages_us.is_some_and(|(tried_us, current_us)| tried_us + FRESHER_US <= current_us)
+            || (trial.has_brought_heartbeat && trial.seeks_heartbeat);
+        let now = wiring.now.uptime;
+        if trial.delivers_more().unwrap_or(is_fresher) || (current.is_doubted(now) && tried.is_answering(now)) {
+            self.move_to(wiring, table, port, from);
+        }
+    }
+
+    fn end_trials(&mut self, wiring: &mut Wiring, table: &mut Table, is_over: impl Fn(&Trial) -> bool) {
+        self.trials.extract_if(.., |trial| is_over(trial)).for_each(|trial| _ = leave(wiring, table, trial.address));
+    }
+
+    /// The other addresses, as they follow the one in use in a fixed circle. So two bad gateways cannot pass a truck
+    /// back and forth.
+    fn round(&self) -> Vec<SocketAddr> {
+        let mut all = self.addresses.clone().unwrap_or_default();
+        all.sort_unstable();
+        fastrand::Rng::with_seed(self.order_seed).shuffle(&mut all);
+        all.rsplit(|address| Some(*address) == self.current).flatten().copied().collect()
     }
 
     fn others(&self) -> impl Iterator<Item = SocketAddr> {
@@ -237,12 +240,16 @@ impl Named {
     }
 }
 
-/// Whether the peer says that it gets no heartbeats, or none has come although the budget would have paid for one.
-fn seems_stale(wiring: &Wiring, peer: &Peer) -> bool {
+/// The age of the peer's heartbeat, if it has said that this is stale.
+fn admitted_age_us(peer: &Peer) -> Option<u64> {
+    peer.keepalive.heartbeat_age_us.filter(|age_us| *age_us >= STALE_US)
+}
+
+/// Whether the node's heartbeat has grown old, although the budget would have paid for a newer one.
+fn owes_heartbeat(wiring: &Wiring, peer: &Peer) -> bool {
     // An earlier release sends each heartbeat, whatever it is asked.
-    let due_at = peer.keepalive.heartbeat_age_us.and(wiring.confirm_at()).unwrap_or(wiring.heartbeat_at());
-    peer.keepalive.heartbeat_age_us >= Some(STALE_US)
-        || (wiring.now.uptime.since(due_at) >= STALE_US && !wiring.is_holding_back())
+    let asked_us = peer.keepalive.heartbeat_age_us.and(wiring.confirm_age_us()).unwrap_or(0);
+    wiring.heartbeat_age_us() >= asked_us + STALE_US && !wiring.is_holding_back()
 }
 
 fn leave(wiring: &mut Wiring, table: &mut Table, address: SocketAddr) -> Option<Peer> {

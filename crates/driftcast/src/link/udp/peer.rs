@@ -6,7 +6,7 @@ use std::net::{IpAddr, SocketAddr};
 use driftcast_core::node::{Allowance, LinkConfig, LinkId, LinkKind, Path, Quiet, Traffic};
 use driftcast_core::{Uptime, wire};
 
-use super::answers::{Answers, PROBE_GAP_US};
+use super::answers::{Answers, PROBE_GAP_US, SILENT_US};
 use super::flow::Flow;
 use super::keepalive::Keepalive;
 use super::port::Port;
@@ -16,6 +16,8 @@ use crate::link::cohorts::Cohort;
 use crate::link::control::{self, Control, Terms};
 use crate::link::cookie::Cookie;
 use crate::link::datagram::{self, Route, Target};
+use crate::link::gateway::Habits;
+use crate::link::seal::{Seal, Word};
 use crate::link::{Direction, Wiring};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -42,6 +44,19 @@ pub struct Past {
     pub keepalive: Keepalive,
     /// If it was a row, the largest frame that its path may carry.
     pub row_frame_bytes: Option<usize>,
+    pub seal: Seal,
+    /// How long it had been silent before this end restarted.
+    pub silent_us: u64,
+}
+
+impl Past {
+    pub fn of_row(habits: Habits, frame_bytes: u16) -> Self {
+        let keepalive = match habits.acknowledges {
+            true => Keepalive::of_guest(habits.pause_us(), habits.is_quiet, habits.is_metered),
+            false => Keepalive::default(),
+        };
+        Self { keepalive, row_frame_bytes: Some(frame_bytes.into()), seal: habits.seal, ..Self::default() }
+    }
 }
 
 pub struct Peer {
@@ -55,12 +70,17 @@ pub struct Peer {
     pub answers: Answers,
     pub keepalive: Keepalive,
     pub cohort: Cohort,
+    pub seal: Seal,
+    sent_keepalives: u32,
+    /// Whether it has been sent anything since it was last heard, which may have drawn a challenge.
+    may_challenge: bool,
     /// Whether it was silent at its last poll, and has not been heard since.
     is_muted: bool,
-    /// Whether it has brought a heartbeat that was new and genuine.
-    pub has_brought_heartbeat: bool,
     pub opened_at: Uptime,
+    /// Bare frames do not count.
     pub heard_at: Uptime,
+    /// See [`Past::silent_us`].
+    earlier_silence_us: u64,
     pushes: Pushes,
     /// What the last frame was each way. Polls and reports are billed as the frames that they pace.
     last_sent: Traffic,
@@ -88,10 +108,13 @@ impl Peer {
             answers: Answers::new(past.awaited_since),
             keepalive: past.keepalive,
             cohort: Cohort::default(),
+            seal: past.seal,
+            sent_keepalives: 0,
+            may_challenge: false,
             is_muted: false,
-            has_brought_heartbeat: false,
             opened_at: now,
             heard_at: now,
+            earlier_silence_us: past.silent_us,
             pushes: Pushes::default(),
             last_sent: Traffic::Ordinary,
             last_received: Traffic::Ordinary,
@@ -115,7 +138,12 @@ impl Peer {
     /// What still holds on another route. A configured peer is polled at once, and so learns it all again.
     pub fn into_past(self) -> Past {
         let keepalive = if self.role == Role::Configured { Keepalive::default() } else { self.keepalive };
-        Past { rtt_us: self.flow.and_then(|flow| flow.path().round_trip_us), keepalive, ..Past::default() }
+        Past {
+            rtt_us: self.flow.and_then(|flow| flow.path().round_trip_us),
+            keepalive,
+            seal: self.seal,
+            ..Past::default()
+        }
     }
 
     pub fn ready_at(&self) -> Option<Uptime> {
@@ -137,7 +165,8 @@ impl Peer {
     pub fn send(&mut self, wiring: &mut Wiring, port: &mut Port, frames: &[&[u8]], traffic: Traffic) -> io::Result<()> {
         let (now, len) = (wiring.now.uptime, frames.iter().map(|frame| frame.len()).max().unwrap_or(0));
         match frames {
-            [frame] => port.send(wiring, self.target(), frame, traffic)?,
+            [frame] => self.put(wiring, port, frame, traffic)?,
+            // Only symbols come in bursts, and they go bare.
             _ => frames.iter().try_for_each(|frame| port.queue(wiring, self.target(), frame, len, traffic))?,
         }
         frames.iter().for_each(|frame| self.keepalive.teller.note_frame(frame, || wiring.node().gaps()));
@@ -148,7 +177,11 @@ impl Peer {
         if let Some(poll) = self.flow.as_mut().and_then(|flow| flow.send(now, len, frames.len())) {
             self.answers.note_poll(now);
             // A padded poll is longer than the batch's frames, and a poll that cannot be sent counts as lost.
-            let poll = poll.to_frame();
+            let mut poll = poll.to_frame();
+            // A padded poll must keep the size that it tries.
+            let trailer = self.seal.trailer(&poll);
+            poll.truncate(control::FRAME_BYTES.max(poll.len() - trailer.len()));
+            poll.extend(trailer);
             if poll.len() > len || frames.len() == 1 {
                 port.flush(wiring)?;
                 let _ = port.send(wiring, self.target(), &poll, traffic);
@@ -157,6 +190,34 @@ impl Peer {
             }
         }
         port.flush(wiring)
+    }
+
+    /// Sends one frame, with the word if it needs that.
+    fn put(&mut self, wiring: &mut Wiring, port: &mut Port, frame: &[u8], traffic: Traffic) -> io::Result<()> {
+        self.may_challenge = true;
+        match self.seal.trailer(frame) {
+            [] => port.send(wiring, self.target(), frame, traffic),
+            word => port.send(wiring, self.target(), &[frame, word].concat(), traffic),
+        }
+    }
+
+    /// The frame in a datagram from its address, unless that may be from someone who does not hear the wire. A peer that
+    /// has lost the word can still answer a poll, or challenge what it has been sent.
+    pub fn screen<'a>(&mut self, now: Uptime, datagram: &'a [u8]) -> Option<&'a [u8]> {
+        if let Some(frame) = self.seal.open(datagram) {
+            self.heard_at = if frame.len() < datagram.len() { now } else { self.heard_at };
+            return Some(frame);
+        }
+        let flow = self.flow.as_ref()?;
+        let is_expected = match Control::parse(datagram)? {
+            Control::Report { id, .. } | Control::Reply { id, .. } => flow.awaits(self.seal.poll_id(id)),
+            Control::Challenge(_) => {
+                (self.may_challenge || self.answers.awaited_since().is_some())
+                    && !self.answers.has_just_let_in(now, flow.timeout_us())
+            }
+            _ => false,
+        };
+        is_expected.then_some(datagram)
     }
 
     /// Acts on one of its frames, and says what that was for. `may_answer` is asked before so many bytes answer a
@@ -169,7 +230,9 @@ impl Peer {
         asks: bool,
         mut may_answer: impl FnMut(&Wiring, usize, Traffic) -> bool,
     ) -> Traffic {
-        self.heard_at = wiring.now.uptime;
+        if !self.seal.is_bare(frame) {
+            (self.heard_at, self.may_challenge) = (wiring.now.uptime, false);
+        }
         match Control::parse(frame) {
             None => {
                 self.flow.iter_mut().for_each(|flow| flow.receive(frame.len()));
@@ -180,15 +243,16 @@ impl Peer {
             Some(Control::Poll { id, .. }) => self.answer(wiring, port, id, None, asks, may_answer),
             Some(Control::Keepalive { id, terms }) => self.answer(wiring, port, id, Some(terms), asks, may_answer),
             Some(Control::Report { id, received_bytes }) => {
-                if self.take_report(wiring, id, received_bytes) {
+                if self.take_report(wiring, id, received_bytes, None) {
                     self.last_sent
                 } else {
                     Traffic::Ordinary
                 }
             }
             Some(Control::Reply { id, received_bytes, heartbeat_age_us, is_crowded }) => {
-                let is_ours = self.take_report(wiring, id, received_bytes);
                 let (is_asked, rest) = control::after_reply(frame);
+                let (offer, rest) = control::split_offer(rest);
+                let is_ours = self.take_report(wiring, id, received_bytes, offer);
                 if is_ours {
                     self.keepalive.teller.hear_reply(is_asked);
                     self.keepalive.heartbeat_age_us = Some(heartbeat_age_us);
@@ -205,22 +269,24 @@ impl Peer {
                 Traffic::Ordinary
             }
             Some(Control::Push { token, index, count }) if self.role == Role::Configured => {
-                let link = self.open(wiring);
+                let (link, known) = (self.open(wiring), wiring.node().digest());
                 self.note_answer(wiring);
                 let traffic = wiring.deliver_pushed(link, &frame[control::PUSH_BYTES..]);
                 let digest = self.keepalive.state_digest(wiring);
-                if self.pushes.note(wiring.now.uptime, token, index, count) {
+                if self.pushes.note(wiring.now.uptime, token, index, count, wiring.node().digest() != known) {
                     let (mut ack, node) = (Vec::new(), wiring.node_mut());
                     let gaps = self.keepalive.teller.acknowledge(|| (!node.is_finishing()).then(|| node.gaps()));
                     gaps.inspect(|gaps| control::write_gaps(gaps, &mut ack));
                     Control::Ack { token, digest }.write(&mut ack);
                     if may_answer(wiring, ack.len() + self.overhead_bytes(), traffic) {
-                        let _ = port.send(wiring, self.target(), &ack, traffic);
+                        let _ = self.put(wiring, port, &ack, traffic);
                     }
                 }
                 traffic
             }
-            Some(Control::Echo(_) | Control::Push { .. } | Control::Ack { .. }) => Traffic::Ordinary,
+            Some(Control::Echo(_) | Control::SealedEcho(..) | Control::Push { .. } | Control::Ack { .. }) => {
+                Traffic::Ordinary
+            }
         }
     }
 
@@ -242,16 +308,19 @@ impl Peer {
     fn deliver(&mut self, wiring: &mut Wiring, frame: &[u8]) -> Traffic {
         let (link, counter) = (self.open(wiring), wiring.heartbeat_counter());
         let traffic = wiring.deliver(link, frame);
-        self.has_brought_heartbeat |= wiring.heartbeat_counter() > counter;
+        if wiring.heartbeat_counter() > counter {
+            self.keepalive.confirmed_at = Some(wiring.now.uptime);
+        }
         traffic
     }
 
     /// Returns whether the report answers a poll of ours.
-    fn take_report(&mut self, wiring: &mut Wiring, id: u32, received_bytes: u32) -> bool {
+    fn take_report(&mut self, wiring: &mut Wiring, id: u32, received_bytes: u32, offer: Option<Word>) -> bool {
         let Some(flow) = &mut self.flow else { return false };
-        if !flow.take_report(wiring.now.uptime, id, received_bytes) {
+        if !flow.take_report(wiring.now.uptime, self.seal.poll_id(id), received_bytes) {
             return false;
         }
+        self.seal.hear_answer(id, offer);
         let (path, link) = (flow.path(), self.open(wiring));
         wiring.measure(link, path);
         self.note_answer(wiring);
@@ -259,6 +328,10 @@ impl Peer {
     }
 
     fn note_answer(&mut self, wiring: &mut Wiring) {
+        // Bare frames alone could be forged to keep this end at a peer that has gone.
+        if wiring.now.uptime.since(self.heard_at) >= SILENT_US {
+            return;
+        }
         if let Some(link) = self.link.filter(|_| self.is_doubted(wiring.now.uptime)) {
             wiring.note_path_back(link);
         }
@@ -280,9 +353,9 @@ impl Peer {
         if self.is_muted {
             self.answers.hurry(wiring.now.uptime);
         }
-        let (mut answer, mut heartbeat) = (flow.report(id), Vec::new());
+        let (mut answer, mut heartbeat) = (flow.report(self.seal.reply_id(id)), Vec::new());
         if let Some(terms) = terms {
-            answer = answer.into_reply(wiring.now.uptime.since(wiring.heartbeat_at()), false);
+            answer = answer.into_reply(wiring.heartbeat_age_us(), false);
             heartbeat =
                 terms.heartbeat_after.and_then(|after| self.heartbeat_frames(wiring, after)).unwrap_or_default();
             self.keepalive.hear(wiring, terms);
@@ -290,9 +363,10 @@ impl Peer {
         }
         let received = std::mem::replace(&mut self.last_received, Traffic::Ordinary);
         let traffic = if std::mem::take(&mut self.is_owed_report) { Traffic::Urgent } else { received };
-        let frame = answer.with_first_of(&mut heartbeat, self.largest_frame(wiring), asks);
+        let offer = terms.and_then(|_| self.seal.offer(id));
+        let frame = answer.with_first_of(&mut heartbeat, self.largest_frame(wiring), asks, offer);
         if may_answer(wiring, frame.len() + self.overhead_bytes(), traffic) {
-            let _ = port.send(wiring, self.target(), &frame, traffic);
+            let _ = self.put(wiring, port, &frame, traffic);
         }
         for frame in heartbeat {
             if may_answer(wiring, frame.len() + self.overhead_bytes(), Traffic::Ordinary) {
@@ -302,10 +376,11 @@ impl Peer {
         received
     }
 
-    /// The node's heartbeat, if its counter is higher than `after` and the budget can spare it.
+    /// The issuer's heartbeat and the delegates', if its counter is higher than `after` and the budget can spare them.
     fn heartbeat_frames(&self, wiring: &Wiring, after: u64) -> Option<Vec<Vec<u8>>> {
-        let heartbeat = wiring.node().heartbeat().filter(|it| it.counter.0 > after && !wiring.is_holding_back())?;
-        wire::statement_frames(heartbeat.statement(), self.largest_frame(wiring))
+        wiring.node().heartbeat().filter(|it| it.counter.0 > after && !wiring.is_holding_back())?;
+        let frames = wiring.node().heartbeats().filter_map(|it| wire::statement_frames(it, self.largest_frame(wiring)));
+        Some(frames.flatten().collect())
     }
 
     fn largest_frame(&self, wiring: &Wiring) -> usize {
@@ -319,6 +394,10 @@ impl Peer {
             wiring.counts().dropped_frames += 1;
             return;
         }
+        // An earlier release takes no echo that has a word.
+        if !is_first && self.flow.as_ref().is_some_and(|flow| self.answers.are_echoes_refused(now, flow.timeout_us())) {
+            self.seal = Seal::None;
+        }
         // The peer has forgotten this end's terms, and may now be of another release.
         self.keepalive = Keepalive::default();
         let earned = std::mem::replace(&mut self.echo_payer, Traffic::Probe);
@@ -330,7 +409,7 @@ impl Peer {
             _ => Traffic::Probe,
         };
         // A frame that cannot be sent counts as lost.
-        let _ = port.send(wiring, self.target(), &Control::Echo(cookie).to_frame(), payer(wiring.allowance()));
+        let _ = self.put(wiring, port, &Control::Echo(cookie).to_frame(), payer(wiring.allowance()));
         if let Some(poll) = self.flow.as_mut().map(|flow| flow.poll(now)) {
             self.send_poll(wiring, port, poll, payer(wiring.allowance()));
         }
@@ -429,16 +508,16 @@ impl Peer {
     fn send_poll(&mut self, wiring: &mut Wiring, port: &mut Port, mut poll: Control, traffic: Traffic) {
         let (mut frame, is_probe) = (Vec::new(), traffic != Traffic::Ordinary);
         if self.role == Role::Configured {
+            self.sent_keepalives = self.sent_keepalives.wrapping_add(1);
+            if let Some((flow, id)) = self.flow.as_mut().zip(self.seal.keepalive_id(self.sent_keepalives)) {
+                poll = flow.rename_poll(id);
+            }
             poll = poll.with_terms(self.keepalive.send(wiring, self.overhead_bytes(), is_probe));
             self.keepalive.tell_gaps(wiring, is_probe, &mut frame);
         }
         self.answers.note_poll(wiring.now.uptime);
         poll.write(&mut frame);
-        if port
-            .send(wiring, self.target(), &frame, traffic)
-            .err()
-            .is_none_or(|it| it.kind() != ErrorKind::QuotaExceeded)
-        {
+        if self.put(wiring, port, &frame, traffic).err().is_none_or(|it| it.kind() != ErrorKind::QuotaExceeded) {
             self.paid_poll_at = wiring.now.uptime;
             self.earn_echo(traffic);
         }
@@ -467,7 +546,19 @@ impl Peer {
     }
 
     fn lapses_at(&self) -> Option<Uptime> {
-        (self.role != Role::Configured).then_some(self.heard_at + self.keepalive.lease_us())
+        let left_us = self.keepalive.lease_us().saturating_sub(self.silent_us(self.heard_at));
+        (self.role != Role::Configured).then_some(self.heard_at + left_us)
+    }
+
+    pub fn silent_us(&self, now: Uptime) -> u64 {
+        now.since(self.heard_at) + if self.heard_at == self.opened_at { self.earlier_silence_us } else { 0 }
+    }
+
+    /// What a restart must keep of a guest.
+    pub fn habits(&self) -> Habits {
+        let mut habits = Habits { seal: self.seal, ..Habits::default() };
+        self.keepalive.terms().inspect(|&terms| habits.hear(terms));
+        habits
     }
 
     pub fn mtu(&self, wiring: &Wiring) -> usize {

@@ -7,13 +7,12 @@ use driftcast_core::Uptime;
 use driftcast_core::node::Traffic;
 
 use super::PeerId;
-use super::keepalive::Keepalive;
 use super::peer::{Past, Peer, Role};
 use super::port::Port;
 use super::table::Table;
 use crate::link::Wiring;
 use crate::link::datagram::Target;
-use crate::link::gateway::{Gateway, Guest, MAX_LINKS, Parting};
+use crate::link::gateway::{Gateway, Guest, Parting};
 
 /// An idle link stays open this long after its guest's last frame, for whatever is still on its way.
 const LINGER_US: u64 = 1_000_000;
@@ -47,7 +46,7 @@ impl Pool {
     ) -> Option<PeerId> {
         match table.at_address(target.0, target.1) {
             Some(id) => Some(id),
-            None if table.guests() >= MAX_LINKS => {
+            None if table.is_full(wiring) => {
                 self.gateway.defer(target, guest.traffic);
                 None
             }
@@ -92,7 +91,7 @@ impl Pool {
         for _ in 0..SEATS_A_TURN {
             let awaited_for = self.gateway.awaited_for(table.guests());
             let slice_us = if awaited_for == Some(Traffic::Urgent) { SLICE_US.0 } else { SLICE_US.1 };
-            let oldest = (table.guests() >= MAX_LINKS).then(|| self.closable(table).next()).flatten();
+            let oldest = table.is_full(wiring).then(|| self.closable(table).next()).flatten();
             let oldest = oldest.map(|(id, peer)| (id, peer.opened_at + slice_us));
             self.seat_at = awaited_for.map(|_| oldest.map_or(now, |(_, at)| at));
             let Some(waiting) = self.seat_at.filter(|at| *at <= now).and_then(|_| self.gateway.next_waiting()) else {
@@ -117,12 +116,7 @@ impl Pool {
     /// With no route back just now, the guest stays a row, and asks again.
     fn open(&self, wiring: &mut Wiring, table: &mut Table, port: &Port, seated: (Target, Guest)) -> Option<PeerId> {
         let (target @ (address, reached_at), Guest { habits, round_trip_us, frame_bytes, .. }) = seated;
-        let keepalive = match habits.acknowledges {
-            true => Keepalive::of_guest(habits.pause_us(), habits.is_quiet, habits.is_metered),
-            false => Keepalive::default(),
-        };
-        let past =
-            Past { rtt_us: round_trip_us, keepalive, row_frame_bytes: Some(frame_bytes.into()), ..Past::default() };
+        let past = Past { rtt_us: round_trip_us, ..Past::of_row(habits, frame_bytes) };
         let added = table.add(wiring, port, Role::Guest { reached_at }, address, past).inspect_err(|error| {
             wiring.count_send_error(error);
             self.gateway.unseat(target, Parting::default());

@@ -17,11 +17,16 @@ pub struct Pushes {
 
 impl Pushes {
     /// Notes a frame, and returns whether to acknowledge its push. A repeat is acknowledged once, at its last frame.
-    pub fn note(&mut self, now: Uptime, token: Token, index: u8, count: u8) -> bool {
+    /// Only a frame that `brought_news` holds the node, since nobody can forge that.
+    pub fn note(&mut self, now: Uptime, token: Token, index: u8, count: u8, brought_news: bool) -> bool {
         let before = if self.last.0 == token { self.last.1 } else { 0 };
         self.last = (token, before | 1 << index);
         let is_whole = self.last.1.trailing_ones() >= count.into();
-        self.held_until = if is_whole { now } else { now + PATIENCE_US };
+        if is_whole {
+            self.held_until = now;
+        } else if brought_news {
+            self.held_until = now + PATIENCE_US;
+        }
         is_whole && (before != self.last.1 || index + 1 == count)
     }
 }

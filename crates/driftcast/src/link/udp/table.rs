@@ -14,7 +14,8 @@ use super::polls::Polls;
 use super::port::Port;
 use crate::link::cohorts::Cohorts;
 use crate::link::datagram::Target;
-use crate::link::gateway::{MAX_LINKS, Parting};
+use crate::link::gateway::Parting;
+use crate::link::seal::Seal;
 use crate::link::{Wiring, control, datagram};
 
 pub struct Table {
@@ -41,6 +42,28 @@ impl Table {
 
     pub fn guests(&self) -> usize {
         self.guests.count()
+    }
+
+    pub fn is_full(&self, wiring: &Wiring) -> bool {
+        self.guests() >= wiring.most_guests().links
+    }
+
+    /// Leaves no more than so many guests.
+    pub fn trim(&mut self, wiring: &mut Wiring, most: usize) {
+        while let Some(crowded) = self.guests.most_crowded().filter(|_| self.guests() > most) {
+            self.remove(wiring, crowded);
+            wiring.counts().evicted_peers += 1;
+        }
+    }
+
+    /// See [`Peer::screen`].
+    pub fn screen<'a>(&mut self, now: Uptime, id: PeerId, datagram: &'a [u8]) -> Option<&'a [u8]> {
+        self.peers.get_mut(&id)?.screen(now, datagram)
+    }
+
+    /// Gives a peer the seal of its row, whose desk sees each datagram first.
+    pub fn follow_row(&mut self, id: PeerId, seal: Seal) {
+        self.peers.entry(id).and_modify(|peer| peer.seal = seal);
     }
 
     pub fn get(&self, id: PeerId) -> Option<&Peer> {
@@ -84,9 +107,8 @@ impl Table {
         self.last_id += 1;
         let (id, seed) = (PeerId(self.last_id), getrandom::u64().map_err(io::Error::other)?);
         if role != Role::Configured {
-            if let Some(crowded) = self.guests.most_crowded().filter(|_| self.guests.count() == MAX_LINKS) {
-                self.remove(wiring, crowded);
-                wiring.counts().evicted_peers += 1;
+            if !wiring.take_vacancy() && self.is_full(wiring) {
+                self.trim(wiring, self.guests().saturating_sub(1));
             }
             self.guests.insert(address, id);
         }

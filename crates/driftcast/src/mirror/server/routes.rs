@@ -18,12 +18,10 @@ use hyper::http::request::Parts;
 use hyper::{Method, Response, StatusCode};
 
 use super::{File, Shelf};
-use crate::mirror::site::Block;
+use crate::mirror::site::{Block, cache_control};
 
-const CHANGING: &str = "max-age=1";
 /// The head that followed another is news to whoever has that one, even once it is no longer the last.
 const NEWS: &str = "max-age=60";
-const IMMUTABLE: &str = "max-age=31536000";
 const LONGEST_WAIT_S: u64 = 3_600;
 const PIECE_BYTES: u64 = 16_384;
 
@@ -69,7 +67,7 @@ async fn head(request: &Parts, shelf: &Arc<Shelf>) -> Response<Body> {
         };
     };
     let etag: ETag = format!("\"{tag}\"").parse().expect("a tag is hexadecimal");
-    let how = if after.is_some() { NEWS } else { CHANGING };
+    let how = if after.is_some() { NEWS } else { cache_control(HEAD) };
     let is_known = request.headers.typed_get::<IfNoneMatch>().is_some_and(|known| !known.precondition_passes(&etag));
     let mut reply = cached(if is_known { bare(StatusCode::NOT_MODIFIED) } else { Response::new(bytes.into()) }, how);
     reply.headers_mut().typed_insert(etag);
@@ -79,9 +77,9 @@ async fn head(request: &Parts, shelf: &Arc<Shelf>) -> Response<Body> {
 async fn file(path: &str, request: &Parts, shelf: &Arc<Shelf>) -> Response<Body> {
     let file = locked(&shelf.files).get(path).cloned();
     let block = match file {
-        None => return bare(StatusCode::NOT_FOUND),
+        None => return not_found(),
         Some(File::Small(bytes)) => {
-            return cached(Response::new(bytes.into()), if path == HEARTBEATS { CHANGING } else { IMMUTABLE });
+            return cached(Response::new(bytes.into()), cache_control(path));
         }
         Some(File::Block(block)) => block,
     };
@@ -99,9 +97,9 @@ async fn file(path: &str, request: &Parts, shelf: &Arc<Shelf>) -> Response<Body>
         return bare(StatusCode::RANGE_NOT_SATISFIABLE);
     };
     let left_bytes = range.end - range.start;
-    let Ok(first) = shelf.minted.read(&block, next_piece(&mut range)).await else { return bare(StatusCode::NOT_FOUND) };
+    let Ok(first) = shelf.minted.read(&block, next_piece(&mut range)).await else { return not_found() };
     let body = Body { left_bytes, rest: Some((shelf.clone(), block, range)), ..first.into() };
-    let mut reply = cached(Response::new(body), IMMUTABLE);
+    let mut reply = cached(Response::new(body), cache_control(path));
     if asked.is_some() {
         *reply.status_mut() = StatusCode::PARTIAL_CONTENT;
         reply.headers_mut().typed_insert(content_range);
@@ -121,6 +119,11 @@ fn bare(status: StatusCode) -> Response<Body> {
     let mut reply = Response::default();
     *reply.status_mut() = status;
     reply
+}
+
+/// The file may be there in a moment, so a cache may keep this answer no longer than a head.
+fn not_found() -> Response<Body> {
+    cached(bare(StatusCode::NOT_FOUND), cache_control(HEAD))
 }
 
 fn cached(mut reply: Response<Body>, how: &'static str) -> Response<Body> {

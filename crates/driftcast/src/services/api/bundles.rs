@@ -25,6 +25,9 @@ use crate::services::{Active, Device};
 /// OPA goes on long polling only while replies carry this type.
 const BUNDLE_TYPE: &str = "application/vnd.openpolicyagent.bundles";
 const MAX_WAIT_S: u64 = 3_600;
+/// The longest wait of a poll that names a bundle which is already removed. Its client may not know that yet, or may ask
+/// again the moment that it is told.
+const GONE_WAIT: Duration = Duration::from_secs(1);
 /// How long a file may differ from what the node says is active, between its rename and its report.
 const SETTLE: Duration = Duration::from_secs(2);
 pub const WORKERS: usize = 2;
@@ -52,13 +55,17 @@ impl Bundles {
         let held = headers.typed_get::<IfNoneMatch>();
         let holds = |tag: &str| held.as_ref().is_some_and(|held| !held.precondition_passes(&etag(tag)));
         let wait = preferred_wait(headers);
-        let request = Request { holds: held.is_some().then_some(&holds), deadline: Instant::now() + wait };
+        let request = Request { holds: held.is_some().then_some(&holds) };
         // Only OPA is given a retirement's empty bundle. Other clients would take that for content.
         let opa = preferences(headers).any(|preference| preference.starts_with("modes=")).then_some(&self.opa);
         let is_served = |active: &Active| active.sha256.is_some() || opa.is_some();
-        let is_news = |active: &Active| is_served(active) && !request.has(active);
         let (mut changes, mut unheard) = (self.device.active.clone(), opa);
         let current = changes.borrow().get(&class).cloned();
+        // Any other client that names a bundle learns of its removal by a 404.
+        let was_gone = held.is_some() && current.as_ref().is_some_and(|current| !is_served(current));
+        let is_news =
+            |active: &Active| if is_served(active) { !request.has(active) } else { held.is_some() && !was_gone };
+        let deadline = Instant::now() + if was_gone { wait.min(GONE_WAIT) } else { wait };
         if let Some(current) = current
             && let Some(opa) = unheard.take()
         {
@@ -68,7 +75,7 @@ impl Bundles {
             // OPA asks again the moment it has a 304, so a reply without news waits out the whole time.
             let news = async { drop(changes.wait_for(|all| all.get(&class).is_some_and(is_news)).await) };
             tokio::select! {
-                _ = timeout_at(request.deadline.into(), news) => {}
+                _ = timeout_at(deadline.into(), news) => {}
                 () = client.must_give_way() => {}
             }
             let Some(active) = changes.borrow().get(&class).cloned().filter(is_served) else {
@@ -85,11 +92,13 @@ impl Bundles {
                 let empty = self.opa.offer_empty(&class, &request, &active);
                 return Ok(tagged(StatusCode::OK, &empty.tag(), Body::whole(empty.bundle()?)));
             }
-            if let Some(opa) = opa {
-                opa.offer_bundle(&class, &active).await;
-            }
             let error = match self.open(&active, client).await {
-                Ok(body) => return Ok(tagged(StatusCode::OK, wanted_tag(&active), body)),
+                Ok(body) => {
+                    if let Some(opa) = opa {
+                        opa.offer_bundle(&class, &active).await;
+                    }
+                    return Ok(tagged(StatusCode::OK, wanted_tag(&active), body));
+                }
                 Err(error) => error,
             };
             let replaced = changes.wait_for(|all| all.get(&class) != Some(&active));

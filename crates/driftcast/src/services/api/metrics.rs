@@ -144,6 +144,18 @@ pub fn render(overview: &Overview, coverage: Option<&Coverage>) -> Result<String
         ["class"],
         outdated,
     )?;
+    let subjects = overview.taken_classes().map(|(name, _)| Some(name));
+    let subjects = subjects.chain(overview.faults.iter().map(|fault| fault.class.as_ref()));
+    // The issuer's daemon takes no class, and nothing is wrong with that.
+    let faults = subjects
+        .filter(|_| report.issuer.is_none())
+        .map(|class| ([class.map_or("", |name| name.as_str())], overview.has_fault(class).into()));
+    page.add(
+        "fault",
+        "1 if `--max-age` fails whatever its limit; with no class, for the device as a whole",
+        ["class"],
+        faults,
+    )?;
     let stale = overview.opa_faults.keys().map(|class| ([class.as_str()], 1.0));
     page.add("stale_in_opa", "1 while OPA has something else in force than the device has", ["class"], stale)?;
     let retired = overview.retired_in_opa.iter().map(|class| ([class.as_str()], 1.0));

@@ -3,10 +3,12 @@
 mod body;
 mod bundles;
 mod checked;
+mod health;
 mod metrics;
 pub mod opa;
 mod overview;
 mod places;
+mod ready;
 mod workers;
 
 use std::convert::Infallible;
@@ -28,7 +30,6 @@ use self::bundles::Bundles;
 pub use self::overview::Overview;
 use self::workers::Workers;
 use super::Device;
-use crate::daemon::Report;
 
 /// Long polls count too. A further connection is closed at once, so that clients cannot use up the
 /// file descriptors that the store needs.
@@ -145,7 +146,7 @@ async fn route(request: Parts, api: &Api, client: &Client) -> Reply {
     let reply = match (path, path.strip_prefix("/bundles/")) {
         (_, Some(class)) => api.bundles.reply(class, &request.headers, client).await,
         ("/health", _) => api.health.run(move || probe.with_node(|_, _| text(StatusCode::OK, "ok"))).await,
-        ("/ready", _) => api.health.run(move || Ok(readiness(&probe.report()?))).await,
+        ("/ready", _) => ready::check(probe, &api.health).await.map(|()| text(StatusCode::OK, "ok")),
         ("/status", _) => api.status.run(move || json(&overview()?)).await,
         ("/metrics", _) => {
             let page = move || Ok(metrics::render(&overview()?, probe.coverage()?.as_ref())?);
@@ -158,18 +159,6 @@ async fn route(request: Parts, api: &Api, client: &Client) -> Reply {
         )),
     };
     reply.unwrap_or_else(|error| text(StatusCode::SERVICE_UNAVAILABLE, &format!("{error:#}")))
-}
-
-/// A gateway is ready while its way to the issuer works. The heartbeat's age must not count: an outage of the bucket
-/// stops all heartbeats, and a revocation must still pass.
-fn readiness(report: &Report) -> Reply {
-    let unready = |why| text(StatusCode::SERVICE_UNAVAILABLE, why);
-    match report.transports.iter().filter_map(|link| link.named_peer_answers).max() {
-        _ if report.issuer.is_some() => text(StatusCode::OK, "ok"),
-        Some(true) => text(StatusCode::OK, "ok"),
-        Some(false) => unready("no peer that the links name is answering"),
-        None => unready("no link names a peer; name the issuer with peer=HOST:PORT"),
-    }
 }
 
 fn json(value: &impl serde::Serialize) -> anyhow::Result<Reply> {

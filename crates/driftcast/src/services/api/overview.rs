@@ -1,18 +1,19 @@
-//! The daemon's report with the hooks' results, and the verdict of `--max-age`.
+//! The daemon's report with the hooks' results, and what else only the disk can tell.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use driftcast_core::node::{ClassState, ClassStatus, RolloutState};
 use driftcast_core::{ClassName, Version};
-use driftcast_store::Paths;
+use driftcast_store::{Paths, RealDisk};
 use serde::Serialize;
 
-use crate::daemon::{HookRecord, HookState, OpaFault, Report};
+use super::health::Fault;
+use crate::daemon::settings::{self, Saved};
+use crate::daemon::{DaemonState, HookRecord, HookState, OpaFault, Report};
 use crate::services::api::opa;
 use crate::services::{checks, hooks};
-use crate::words::span;
 
 /// How far two clocks may differ and both count as right.
 const CLOCK_SLACK_S: f64 = 60.0;
@@ -26,6 +27,8 @@ pub struct Overview {
     pub opa_faults: BTreeMap<ClassName, OpaFault>,
     /// Those of them that are retired or no longer taken.
     pub retired_in_opa: BTreeSet<ClassName>,
+    /// What fails `--max-age`, whatever its limit.
+    pub faults: Vec<Fault>,
 }
 
 impl Overview {
@@ -49,7 +52,9 @@ impl Overview {
         let opa_faults = report.opa_faults.take().unwrap_or_else(|| opa::saved_faults(data, &report.status));
         let mut retired_in_opa: BTreeSet<_> = opa_faults.keys().cloned().collect();
         retired_in_opa.retain(|name| report.status.classes.get(name).is_none_or(|class| class.version.is_none()));
-        Self { hooks: report.hooks.take().unwrap_or_else(|| hooks::read_all(data)), opa_faults, retired_in_opa, report }
+        let hooks = report.hooks.take().unwrap_or_else(|| hooks::read_all(data));
+        let overview = Self { hooks, opa_faults, retired_in_opa, report, faults: Vec::new() };
+        Self { faults: overview.find_faults(disk_faults(&overview.report, data)), ..overview }
     }
 
     /// Why the hook of `name` is not known to have succeeded for the active version, or for its retirement.
@@ -78,71 +83,46 @@ impl Overview {
             .filter(|(_, class)| !matches!(class.state, ClassState::Relaying | ClassState::Retired))
     }
 
-    /// Why the active version will not do, however lately it was confirmed: an urgent version has replaced it, or a
-    /// newer one cannot be taken. A routine version that is merely on its way is no reason.
-    pub fn why_outdated(&self, class: &ClassStatus) -> Option<String> {
-        let (active, newest) = class.version.zip(class.newest_version)?;
-        if newest <= active {
-            let urgent = class.missing_urgent_version?;
-            return Some(format!("version {active} leaves out the urgent version {urgent}; publish the class again"));
-        }
-        let unreadable = self.report.status.needs_upgrade.as_ref().filter(|_| class.progress.is_none());
-        match (class.note.as_ref().or(unreadable), class.missing_urgent_version) {
-            (Some(obstacle), _) => Some(format!("version {newest} cannot be taken: {obstacle}")),
-            (None, urgent) => Some(format!("the urgent version {} has yet to become active", urgent?)),
-        }
-    }
-
-    pub fn opa_problems(&self) -> impl Iterator<Item = String> {
-        self.opa_faults.iter().map(|(name, fault)| match fault {
-            OpaFault::Behind if self.retired_in_opa.contains(name) => format!(
-                "{name}: OPA has not unloaded the bundle that was removed; if it verifies signatures, restart it \
-                 without that bundle"
-            ),
-            OpaFault::Behind => format!(
-                "{name}: OPA has not loaded the active bundle; its log says why. If OPA no longer uses the class, stop \
-                 the daemon and remove opa/{name}@seen from its directory"
-            ),
-            OpaFault::Leftovers => {
-                format!("{name}: OPA may have kept the data of an earlier bundle, which named no roots; restart OPA")
-            }
-        })
-    }
-
     pub fn neighbours(&self) -> u32 {
         let idle_peers = self.report.transports.iter().map(|link| link.idle_peers as u32);
         self.report.status.links.iter().map(|link| link.neighbours).chain(idle_peers).sum()
     }
 
-    /// Why the policy in force may be more than `limit` behind the issuer's.
-    pub fn faults(&self, limit: Duration) -> Vec<String> {
-        if self.taken_classes().next().is_none() {
-            return vec!["no bundle is active".into()];
-        }
-        let fault = |(name, class): (&ClassName, &ClassStatus)| {
-            Some(match (class.version, class.confirmed_age_s) {
-                _ if class.state == ClassState::Rejected => {
-                    format!("{name}: the newest version is rejected: {}", class.note.as_deref().unwrap_or_default())
-                }
-                (None, _) => format!("{name}: no bundle is active"),
-                _ if class.state == ClassState::Disputed => {
-                    format!("{name}: it is disputed: {}", class.note.as_deref().unwrap_or_default())
-                }
-                _ if class.state == ClassState::Current && class.note.is_some() => {
-                    format!("{name}: {}", class.note.as_ref()?)
-                }
-                _ if self.why_outdated(class).is_some() => format!("{name}: {}", self.why_outdated(class)?),
-                (_, None) => format!("{name}: its age is unknown, since a clock is wrong"),
-                (_, Some(age_s)) if age_s > limit.as_secs_f64() => {
-                    format!("{name}: last known to be the newest {} ago", span(age_s))
-                }
-                _ => return None,
-            })
+    pub fn opa_problems(&self) -> impl Iterator<Item = Fault> {
+        let if_unused = |name: &ClassName| {
+            format!("If OPA no longer uses the class, stop the daemon and remove opa/{name}@seen from its directory")
         };
-        let hook_fault = |name| Some(format!("{name}: {}", self.hook_doubt(name)?));
-        let hook_faults = self.hooks.keys().filter_map(hook_fault);
-        self.taken_classes().filter_map(fault).chain(hook_faults).chain(self.opa_problems()).collect()
+        let reason = move |name, fault: &OpaFault| match fault {
+            OpaFault::Behind if self.retired_in_opa.contains(name) => format!(
+                "OPA has not unloaded the bundle that was removed; if it verifies signatures, restart it without that \
+                 bundle. {}",
+                if_unused(name)
+            ),
+            OpaFault::Behind => format!("OPA has not loaded the active bundle; its log says why. {}", if_unused(name)),
+            OpaFault::Leftovers => {
+                "OPA may have kept the data of an earlier bundle, which named no roots; restart OPA".into()
+            }
+        };
+        self.opa_faults.iter().map(move |(name, fault)| Fault::of(name, reason(name, fault)))
     }
+}
+
+/// Why the report may leave out something that is wrong, or will not hold after a restart.
+fn disk_faults(report: &Report, data: &Path) -> impl Iterator<Item = String> {
+    let is_guessed = report.daemon != DaemonState::Running && matches!(settings::read(data), Ok(Saved::Damaged(_)));
+    let settings = is_guessed.then(|| {
+        format!(
+            "{} is damaged, so the classes that the device needs are unknown; start the daemon",
+            settings::path(data).display()
+        )
+    });
+    let disk = RealDisk::is_read_only(data).then(|| {
+        format!(
+            "the file system of {} is read-only, so the device can neither take nor remember a revocation",
+            data.display()
+        )
+    });
+    settings.into_iter().chain(disk).chain(report.floor_trouble.clone())
 }
 
 /// The time of the bundle's `file`, unless the clock that set it was plainly wrong, as one is after a boot with no battery.

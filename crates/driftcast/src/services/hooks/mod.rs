@@ -7,6 +7,7 @@ mod record;
 mod turn;
 
 pub(crate) use self::record::{list_path, recorded_classes};
+use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 use std::thread::{self, JoinHandle};
@@ -43,8 +44,13 @@ pub struct HookArgs {
 }
 
 impl HookArgs {
-    /// `taken` is the classes that the device activates; empty for all. The hook of one that it has stopped taking
-    /// is told so.
+    /// Fails if a class has two hooks.
+    pub fn validate(&self) -> Result<()> {
+        program::check_classes("hook", &self.hook, |_| true)
+    }
+
+    /// Fails if a hook could never run. `taken` is the classes that the device activates; empty for all. The hook of one
+    /// that it has stopped taking is told so.
     pub fn check(&self, taken: &[ClassName], data: &Path) -> Result<()> {
         let may_run = |class: &_| taken.is_empty() || taken.contains(class) || read_all(data).contains_key(class);
         program::check_classes("hook", &self.hook, may_run)
@@ -98,42 +104,57 @@ impl Hooks {
 /// Keeps one task for each hook that `args` has.
 async fn supervise(mut args: watch::Receiver<HookArgs>, device: Device) -> Option<()> {
     let (mut tasks, mut wanted) = (Vec::<(Program, AbortHandle)>::new(), args.borrow_and_update().clone());
+    let (announced, settings) = watch::channel(wanted.clone());
     loop {
         tasks.extract_if(.., |(hook, _)| !wanted.hook.contains(hook)).for_each(|(_, task)| task.abort());
         for hook in wanted.hook {
             if tasks.iter().all(|(running, _)| *running != hook) {
-                tasks.push((hook.clone(), tokio::spawn(follow(hook, args.clone(), device.clone())).abort_handle()));
+                tasks.push((hook.clone(), tokio::spawn(follow(hook, settings.clone(), device.clone())).abort_handle()));
             }
         }
         args.changed().await.ok()?;
         wanted = args.borrow_and_update().clone();
         wanted.announce(&device.data, &device.handle);
+        announced.send_replace(wanted.clone());
     }
 }
 
 /// Runs the hook whenever it is due, one run at a time, until the daemon stops.
-async fn follow(hook: Program, args: watch::Receiver<HookArgs>, device: Device) -> Option<()> {
+async fn follow(hook: Program, mut args: watch::Receiver<HookArgs>, device: Device) -> Option<()> {
     let (mut changes, class) = (device.active.clone(), &hook.class);
     let mut last = record::last(&device.data, &hook);
+    let mut last_active = None;
     loop {
         let active = changes.wait_for(|all| all.contains_key(class)).await.ok()?[class].clone();
+        let time_limit = args.borrow_and_update().hook_timeout;
+        let is_other = |all: &BTreeMap<_, _>| all.get(class) != Some(&active);
+        // A hook may only have its program read the file again. If the disk never lets that go, it is told nonetheless.
+        if active.lingers() && timeout(time_limit, changes.wait_for(is_other)).await.is_ok() {
+            changes.has_changed().ok()?;
+            continue;
+        }
         // Otherwise each step of a 5% stage would reload a service on the whole fleet.
-        let still_stands =
-            |last: &&mut HookRecord| last.state == HookState::Succeeded && active.only_renumbers(last.version);
+        let is_step = last_active.replace(active.clone()).is_some_and(|earlier| active.only_follows(&earlier));
+        let still_stands = |last: &&mut HookRecord| {
+            last.state == HookState::Succeeded && (is_step || active.only_renumbers(last.version))
+        };
         if let Some(last) = last.as_mut().filter(still_stands) {
             (last.version, last.file) = (active.version, active.file.clone());
             keep(&device, class, last);
         }
         let mut record = HookRecord::following(last, &hook, active.version, &active.file);
         if record.state != HookState::Succeeded {
-            let time_limit = args.borrow().hook_timeout;
             attempt(&hook, &active, time_limit, &device, &mut record).await;
         }
         let pause = match record.state {
             HookState::Succeeded => Duration::MAX,
             _ => FIRST_RETRY.saturating_mul(2u32.saturating_pow(record.failures - 1)).min(SLOWEST_RETRY),
         };
-        drop(timeout(pause, changes.wait_for(|all| all.get(class) != Some(&active))).await);
+        tokio::select! {
+            () = async { drop(timeout(pause, changes.wait_for(is_other)).await) } => {}
+            // A reload reports what the disk has, which may have had no room for this record.
+            Ok(()) = args.changed() => keep(&device, class, &record),
+        }
         changes.has_changed().ok()?;
         last = Some(record);
     }

@@ -1,5 +1,6 @@
 //! Approvers at their own machines, and the files that they mail to each other.
 
+mod overwrites;
 mod rehearsal;
 
 use std::fs;
@@ -12,17 +13,24 @@ struct Office(Fleet);
 
 impl Office {
     fn new() -> Self {
+        Self::needing(2)
+    }
+
+    fn needing(threshold: u8) -> Self {
         let office = Self(Fleet::new());
         office.0.publish("list", b"deny 17\n");
         let names = ["alice", "bob", "carol"];
         let keys = names.map(|name| format!("{name}={}", succeeds(&mut office.run(&format!("issuer keygen {name}")))));
-        succeeds(&mut office.run(&format!("panel init panel {}", keys.join(" "))));
+        succeeds(&mut office.run(&format!("panel init panel --threshold {threshold} {}", keys.join(" "))));
         for name in names.iter().cycle().take(7) {
             fails(&mut office.run("issuer rotate issuer --panel panel=list"), "the panel has no key yet");
             succeeds(&mut office.run(&format!("panel join panel --key {name}")));
         }
         let said = succeeds(&mut office.run("issuer rotate issuer --panel panel=list"));
-        assert!(said.contains("list: 2 of 3 approvers") && said.contains("again with --propose"), "{said}");
+        assert!(
+            said.contains(&format!("list: {threshold} of 3 approvers")) && said.contains("again with --propose"),
+            "{said}"
+        );
         office
     }
 

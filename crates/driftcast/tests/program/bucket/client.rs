@@ -163,7 +163,7 @@ fn a_profile_is_refused_by_name_and_does_not_stop_a_publication_without_the_stor
     publish.env("AWS_METADATA_ENDPOINT", format!("http://{}", first.proxy.at));
     publish.env_remove("AWS_ACCESS_KEY_ID").env_remove("AWS_SECRET_ACCESS_KEY").env("AWS_PROFILE", "fleet");
     fails(&mut publish, "AWS_PROFILE is set");
-    succeeds(publish.arg("--without-store"));
+    super::departures::is_only_saved(publish.arg("--without-store"));
 }
 
 #[test]

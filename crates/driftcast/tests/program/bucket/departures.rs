@@ -1,6 +1,6 @@
 //! A publication without the store succeeds only once a neighbour has it, wherever a neighbour could say so.
 
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use serde_json::Value;
 
@@ -20,6 +20,15 @@ fn revoking(machine: &Machine, edit: u64) -> Command {
     let mut command = machine.publishing("list", &list(edit));
     command.arg("--without-store");
     command
+}
+
+/// Expects the status of a release that has not left its machine, and returns its record and standard error.
+#[track_caller]
+pub(super) fn is_only_saved(command: &mut Command) -> (Value, String) {
+    let output = command.stdout(Stdio::piped()).stderr(Stdio::piped()).output().unwrap();
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert_eq!(output.status.code(), Some(3), "{said}");
+    (serde_json::from_slice(&output.stdout).unwrap(), said)
 }
 
 fn run(machine: &Machine, links: &[String]) -> Process {
@@ -64,7 +73,7 @@ fn a_release_that_no_neighbour_takes_fails_and_is_still_sent() {
     let large = crate::support::noise(2_000_000, 0);
     let output = machine.publishing("list", &large).arg("--without-store").output().unwrap();
     let said = String::from_utf8_lossy(&output.stderr);
-    assert!(output.status.code() == Some(1) && said.contains("driftcast issuer export"), "{said}");
+    assert!(output.status.code() == Some(3) && said.contains("driftcast issuer export"), "{said}");
     let record: Value = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!(full.status()["classes"]["list"]["newest_version"], record["version"]);
 
@@ -76,6 +85,7 @@ fn a_release_that_no_neighbour_takes_fails_and_is_still_sent() {
         let earlier = succeeds(machine.command("log").args(["--json", "--without-store"]));
         let earlier: Value = serde_json::from_str(earlier.lines().next().unwrap()).unwrap();
         command.args(["list", "--without-store"]).args((verb == "rollback").then(|| earlier["version"].to_string()));
+        command.args((verb == "rollback").then_some("--urgent"));
         assert!(complaints(&mut command).contains("a neighbour has this release"));
     }
 }
@@ -85,10 +95,10 @@ fn a_release_that_no_neighbour_takes_fails_and_is_still_sent() {
 fn where_no_neighbour_could_answer_the_command_says_so_and_names_the_export() {
     let (fleet, server) = (Fleet::new(), Server::start());
     let machine = cut_off(&fleet, &server);
-    let said = complaints(&mut revoking(&machine, 1));
+    let (_, said) = is_only_saved(&mut revoking(&machine, 1));
     assert!(said.contains("nothing sends it") && said.contains("issuer export"), "{said}");
     let _daemon = run(&machine, &[udp(address(), &[address()]) + "&direction=send"]);
-    let said = complaints(&mut revoking(&machine, 2));
+    let (_, said) = is_only_saved(&mut revoking(&machine, 2));
     assert!(said.contains("no two-way link") && said.contains("issuer export"), "{said}");
 }
 

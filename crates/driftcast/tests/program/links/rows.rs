@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use driftcast::link::control::{Control, Terms, split_gaps};
 use driftcast_core::statement::{Head, Kind};
-use driftcast_core::wire::{Part, parts};
+use driftcast_core::wire::{Part, SEAL_BYTES, parts};
 
 use super::earn_cookie;
 use super::rigs::Balancer;
@@ -140,7 +140,7 @@ fn a_truck_that_has_yet_to_fetch_a_pushed_release_says_so_as_it_acknowledges() {
     site.fleet.publish("maps", &noise(300_000, 2));
     truck.wait_for("maps", &noise(300_000, 2));
     let is_ack = |frame: &Vec<u8>| matches!(Control::parse(frame), Some(Control::Ack { .. }));
-    let ack = nat.state().up.iter().map(|(_, frame)| frame.clone()).find(is_ack).unwrap();
+    let ack = nat.state().up.iter().map(|(_, frame)| frame[..frame.len() - SEAL_BYTES].to_vec()).find(is_ack).unwrap();
     assert!(split_gaps(&ack).is_some_and(|(gaps, _)| !gaps.is_empty()));
 }
 

@@ -250,9 +250,11 @@ fn an_answer_that_overdraws_the_budget_stops_no_poll() {
     const LONG_HEADS: usize = 6;
     let (rig, count) = (Rig::new(), AtomicU32::new(0));
     rig.publish("list", b"allow 17", &[]);
-    let long = [fs::read(rig.dir.join("head")).unwrap(), vec![0; 64_000]].concat();
+    // Padding in the body would not be read.
+    let (head, headers) = (fs::read(rig.dir.join("head")).unwrap(), format!("Padding: {}\r\n", "x".repeat(64_000)));
     rig.web.spoil("head", move |answer| {
-        if count.fetch_add(1, Ordering::Relaxed) < LONG_HEADS as u32 { Answer::new(200, long.clone()) } else { answer }
+        let long = Answer { headers: headers.clone(), ..Answer::new(200, head.clone()) };
+        if count.fetch_add(1, Ordering::Relaxed) < LONG_HEADS as u32 { long } else { answer }
     });
     let truck = rig.truck("truck", &[&format!("http://{}?poll=3s&budget=2MB", rig.web.at)]);
     wait_until("the long heads have come", || rig.web.requests("head").len() >= LONG_HEADS);

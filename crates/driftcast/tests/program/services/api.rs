@@ -350,3 +350,14 @@ fn a_gateway_is_ready_while_its_named_peer_answers_even_without_heartbeats() {
     daemon.kill();
     wait_until("it is no longer ready", || code() == 503);
 }
+
+#[test]
+fn a_gateway_that_rarely_polls_is_ready_at_the_first_check() {
+    let (fleet, [api, upstream_at]) = (Fleet::new(), [address(), address()]);
+    let [upstream, gateway] = ["upstream", "gateway"].map(|name| fleet.device(name));
+    let _upstream = upstream.start(&[udp(upstream_at, &[])]);
+    let links = [udp(address(), &[upstream_at]) + "&nat=10m"];
+    let _gateway = gateway.start_as(gateway.run_command(&links).arg("--api").arg(api.to_string()));
+    std::thread::sleep(Duration::from_secs(80));
+    assert_eq!(client().get(format!("http://{api}/ready")).call().unwrap().status(), 200);
+}

@@ -101,6 +101,33 @@ fn a_revocation_that_has_reached_no_source_is_shown_by_the_trust_file() {
     }
 }
 
+#[test]
+fn a_retirement_is_counted_and_a_rotation_leaves_no_class_without_a_release() {
+    let (fleet, [issuer_at, at, api]) = (Fleet::new(), [(); 3].map(|()| address()));
+    let (first, _issuer) = (fleet.publish("list", b"one"), fleet.start_issuer(&[udp(issuer_at, &[])]));
+    let _gateway = start(&fleet.device("gateway"), &[udp(at, &[issuer_at])], &["--api", &api.to_string()]);
+    let _truck = start(&fleet.device("truck"), &[udp(address(), &[at])], &[]);
+    let parked = start(&fleet.device("parked"), &[udp(address(), &[at])], &[]);
+    wait_for_guests(&[api], first, [2, 0, 0]);
+    parked.kill();
+    for (verb, flags) in [("retire", &["list", "--urgent"][..]), ("rotate", &[]), ("rotate", &[])] {
+        succeeds(fleet.issuer(verb).args(flags));
+        let printed = succeeds(command(&[format!("http://{api}")]).args(["--json", "--trust"]).arg(fleet.trust()));
+        let latest = printed.parse::<Value>().unwrap()["releases"][0].take();
+        assert_eq!(latest["retires"], true);
+        wait_for_guests(&[api], latest["version"].as_u64().unwrap(), [1, 1, 0]);
+        assert_eq!(report(&[format!("http://{api}")])["unreleased"], json!([]));
+    }
+}
+
+#[test]
+fn a_revocation_that_sources_know_only_inside_a_later_release_has_a_row() {
+    let mut source = counts(5, &[point(0, 60, 40, 0)], &[]);
+    (source["releases"][0]["is_urgent"], source["releases"][0]["urgent"]) = (false.into(), 3.into());
+    let row = report(&[serve(200, source)])["releases"][1].take();
+    assert_eq!([&row["version"], &row["guests"]["current"], &row["guests"]["unknown"]], [3, 60, 40]);
+}
+
 fn point(age_s: u32, current: u32, behind: u32, rejected: u32) -> Value {
     json!({"age_s": age_s, "current": current, "behind": behind, "rejected": rejected, "unknown": 0})
 }

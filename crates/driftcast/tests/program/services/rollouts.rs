@@ -68,6 +68,52 @@ fn an_import_goes_by_the_groups_and_the_check_that_the_device_was_given() {
 }
 
 #[test]
+fn an_import_goes_by_its_config_and_is_refused_beside_a_daemon_that_has_another() {
+    let fleet = staging("group:pilot");
+    let (parcel, config) = (export(&fleet, "parcel"), fleet.path("device.toml"));
+    let truck = enrol(&fleet, "truck", &["--group=pilot"]);
+    fs::write(&config, "").unwrap();
+    let daemon = start(&truck, &[udp(address(), &[])], &["--group=pilot"]);
+    fails(truck.command("import").arg(&parcel).arg("--config").arg(&config), "differs from the config in group");
+    daemon.stop();
+    assert_eq!(truck.active("list"), None);
+    succeeds(truck.command("import").arg(&parcel).arg("--config").arg(&config));
+    healthy(&truck, b"old", "outside");
+}
+
+#[test]
+fn a_device_that_hears_only_the_end_of_a_first_rollout_is_told_of_no_removal() {
+    for step in [&["rollback", "list"][..], &["revoke"]] {
+        let fleet = Fleet::new();
+        let (truck, pilot) = (fleet.device("truck"), enrol(&fleet, "pilot", &["--group=pilot"]));
+        fleet.publish_with("list", b"first", &["--stage=group:pilot"]);
+        import(&pilot, &export(&fleet, "stage"));
+        succeeds(fleet.issuer(step[0]).args(&step[1..]));
+        let is_removed = [&truck, &pilot].map(|device| {
+            import(device, &export(&fleet, step[0]));
+            !device.status()["classes"]["list"]["removed_version"].is_null()
+        });
+        assert_eq!(is_removed, [false, true], "{step:?}");
+    }
+}
+
+#[test]
+fn a_copy_of_an_image_knows_at_its_first_start_what_its_trust_file_lists() {
+    let fleet = Fleet::new();
+    fleet.publish("list", b"old");
+    let truck = fleet.holder("truck", "list", b"old");
+    succeeds(truck.command("adopt").arg("--image"));
+    ["list", "maps"].into_iter().for_each(|class| _ = fleet.publish(class, b"stale"));
+    let stale = export(&fleet, "stale");
+    ["list", "maps"].into_iter().for_each(|class| _ = fleet.publish_with(class, b"fresh", &["--urgent"]));
+    let truck = Device { trust: fleet.path("issuer/trust.json"), ..truck };
+    truck.start(&[udp(address(), &[])]).stop();
+    truck.command("import").arg(stale).output().unwrap();
+    assert_eq!([truck.active("list"), truck.active("maps")], [Some(b"old".into()), None]);
+    fails(truck.command("status").arg("--max-age=1h"), "urgent");
+}
+
+#[test]
 fn an_import_of_a_release_whose_date_is_ahead_succeeds_and_says_so() {
     let fleet = Fleet::new();
     fleet.publish("list", b"old");

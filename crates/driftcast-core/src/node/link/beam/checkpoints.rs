@@ -3,10 +3,13 @@
 //! It goes on with one that has been replaced until those who began it are done. Otherwise a class that moves its
 //! checkpoint faster than the beam sends it would never reach a newcomer.
 
+use driftcast_patch::log::FORMER_CHECKPOINTS;
+
+use super::demand::typical_bytes;
 use super::item::{Item, Sent};
 use crate::node::catalog::Class;
 use crate::node::link::View;
-use crate::statement::Release;
+use crate::statement::{Gap, Release};
 
 /// A replaced checkpoint has this many times its length of airtime, which allows for proofs, short frames and losses.
 const PARTING_ROUNDS: u64 = 3;
@@ -23,6 +26,37 @@ pub fn or_former(own: Item, release: &Release, view: View<'_>, sent: &[Sent<'_>]
         return own;
     };
     Item { statement: statement.clone(), payload: spec, until_bytes, ..own }
+}
+
+/// Whether a release has lately gone back past a version with another checkpoint. A device that began with that version
+/// has nothing to go back to, so it needs the whole bundle although it was current.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Strands {
+    No,
+    /// It has gone back, but this node does not know past what. Most often it is only steps, or a rollout.
+    Perhaps,
+    Yes,
+}
+
+pub fn strands(release: &Release, view: View<'_>) -> Strands {
+    let is_recent = |gap: &Gap| gap.offset.saturating_add(release.recent_bytes.unwrap_or(0)) >= release.log_len();
+    let skips_own_stage = release.staged().is_some_and(|staged| staged.tip() == release.position());
+    let Some(gap) = release.gaps.last().filter(|gap| is_recent(gap) && !skips_own_stage) else { return Strands::No };
+    let undone =
+        earlier(release, view).filter(|it| it.tip() > release.log_start && release.offset_of(it.tip()).is_none());
+    // A device with a staged bundle also keeps the general one.
+    match undone.max_by_key(|it| it.version).map(Release::general_body) {
+        // A version that restarts the log takes one position, and any step takes more than all that can be undone.
+        None if gap.len <= FORMER_CHECKPOINTS as u64 && typical_bytes(release) == 0 => Strands::Yes,
+        None => Strands::Perhaps,
+        Some(undone) if undone.checkpoint.payload == release.checkpoint.payload => Strands::No,
+        Some(_) => Strands::Yes,
+    }
+}
+
+fn earlier<'a>(release: &Release, view: View<'a>) -> impl Iterator<Item = &'a Release> {
+    let known = view.catalog.classes.get(&release.class.id()).into_iter().flat_map(Class::known_releases);
+    known.filter(|it| it.version < release.version)
 }
 
 /// The former checkpoint that is on the beam, unless it has had its time.

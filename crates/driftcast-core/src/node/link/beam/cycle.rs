@@ -44,7 +44,7 @@ pub enum Part {
 #[derive(Clone, Copy, Debug)]
 pub struct Rhythm {
     geometry: Geometry,
-    mtu: usize,
+    pub mtu: usize,
     /// The height at which the symbols' proofs end. At the root's there are no anchors.
     top: u8,
     frame_leaves: u32,

@@ -1,18 +1,17 @@
 //! With no requests to go by, a beam guesses from the catalogue who is waiting for what.
 
-use super::checkpoints;
+use super::checkpoints::{self, Strands};
+use super::first::Claim;
 use super::item::{Item, Sent};
 use super::shards::Offer;
 use super::shares::{self, Group, Lack, Need};
-use super::urgency::{HOUR_S, URGENT_S, Urgency};
+use super::urgency::{HOUR_S, NEWS_S, URGENT_S, Urgency};
 use crate::Version;
 use crate::node::link::budget::shortcuts;
 use crate::node::link::tuning::DEAR_US;
 use crate::node::link::{LinkConfig, Listeners, Traffic, View};
 use crate::statement::Release;
 
-/// A release is [news](Lack::News) for this long.
-pub const NEWS_S: f64 = 2.0 * HOUR_S;
 /// The group of listeners who are far behind or new. No routine need weighs less than theirs, however old it is.
 pub const BACKLOG: Group = Group {
     lack: Lack::Backlog,
@@ -22,6 +21,8 @@ pub const BACKLOG: Group = Group {
     least_wait_s: 10.0,
     most_share: 1.0,
     is_pressing: false,
+    claim: None,
+    leads_to_revocation: false,
     is_typical: false,
 };
 /// A typical listener's wait matters only if it is over this part of the release's age, within these limits.
@@ -226,6 +227,8 @@ impl<'a> DemandBuilder<'a> {
     /// only in that order. It can use nothing else until it has them all.
     fn add_roots(&mut self) {
         let roots: Vec<_> = self.urgency.roots().collect();
+        let age = releases(self.view).filter_map(|release| self.urgency.age(release)).min();
+        let urgent_s = releases(self.view).map(|it| self.urgency.urgent_age_s(it)).fold(f64::INFINITY, f64::min);
         for chain in roots.chunk_by(|(_, one_s), (_, next_s)| (*one_s < URGENT_S) == (*next_s < URGENT_S)) {
             let (age_s, repeats) = (chain[chain.len() - 1].1, if chain.len() > 1 { ROOT_REPEATS } else { 1 });
             let statements: Vec<_> = chain.iter().flat_map(|(root, _)| vec![(*root).clone(); repeats]).collect();
@@ -233,6 +236,9 @@ impl<'a> DemandBuilder<'a> {
             let (part, is_young) = ((statements.len() as f64).recip(), age_s < URGENT_S);
             let lack = if is_young { Lack::News } else { Lack::Backlog };
             let all = Group { lack, weight: part, least_wait_s: least_wait_s(age_s), ..BACKLOG };
+            // Whoever lacks a revocation also lacks a root that came after it.
+            let claim = age.map(if age_s < urgent_s { Claim::Own } else { Claim::EarlierRoots });
+            let all = Group { claim, leads_to_revocation: urgent_s.is_finite(), is_typical: true, ..all };
             let urgent = self.revocation(age_s, part).filter(|_| is_young);
             if let Some(item) = Item::chain(statements, Traffic::of(is_young)) {
                 self.add(item, urgent.into_iter().chain([all]));
@@ -243,7 +249,7 @@ impl<'a> DemandBuilder<'a> {
     /// One `part` of those who lack a revocation of this age, if there is one.
     fn revocation(&self, age_s: f64, part: f64) -> Option<Group> {
         let (weight, least_wait_s) = (part * self.urgency.weight(age_s)?, least_wait_s(age_s));
-        let is_pressing = self.urgency.is_newest(age_s) && part > PASSED_PART;
+        let is_pressing = self.urgency.is_pressing(age_s) && part > PASSED_PART;
         Some(Group { lack: Lack::Revocation, weight, least_wait_s, is_pressing, ..BACKLOG })
     }
 
@@ -252,6 +258,20 @@ impl<'a> DemandBuilder<'a> {
         let weight = (VERDICT_PART * self.urgency.lackers(age_s)).min(1.0);
         let group = Group { lack: Lack::Revocation, weight, least_wait_s: VERDICT_WAIT_S, ..BACKLOG };
         (age_s < VERDICT_S && !self.urgency.has_young_revocation()).then_some(group)
+    }
+
+    /// Whether at least half of what most listeners lack of `release` is its revocation, as far as this node can tell.
+    /// A few small changes always count as that.
+    fn is_mostly_revocation(&self, release: &Release) -> bool {
+        let shortcut = || self.view.catalog.classes.get(&release.class.id())?.shortcut();
+        let revocation = if release.decision() == release.urgent { Some(release) } else { shortcut() };
+        let own_bytes = revocation.and_then(|it| {
+            let sequel_bytes = release.log_len() - release.offset_of(it.tip())?;
+            // A tail holds the whole of the last step.
+            let most_bytes = if it.tail.is_empty() { typical_bytes(it) } else { it.tail.len() as u64 };
+            Some(most_bytes.min(typical_bytes(release).saturating_sub(sequel_bytes)))
+        });
+        typical_bytes(release) / 2 <= own_bytes.unwrap_or(0).max(FEW_CHANGES * LEAST_CHANGE_BYTES)
     }
 
     fn add_release(&mut self, release: &Release, role: Role) {
@@ -271,44 +291,62 @@ impl<'a> DemandBuilder<'a> {
         let alone = || Item { until_bytes, ..Item::of(release.statement(), traffic) };
         let is_served = |group: &Group| group.lack == Lack::Revocation || role != Role::Shortcut(Sequel::Bearable);
 
-        let is_pressing = self.urgency.is_newest(urgent_s);
+        let is_pressing = self.urgency.is_pressing(urgent_s);
+        let brings_revocation = matches!(role, Role::Usual | Role::Shortcut(_) | Role::Passed(Sequel::Bearable));
+        let age = self.urgency.age(release).filter(|_| brings_revocation);
+        let claim = age.map(if self.is_mostly_revocation(release) { Claim::Own } else { Claim::OnTheWay });
+        let on_the_way = age.map(Claim::OnTheWay);
+        let behind = Group { is_pressing, leads_to_revocation: brings_revocation && urgent_s.is_finite(), ..BACKLOG };
         let (weight, least_wait_s) = ((1.0 + age_s / URGENT_S).recip().max(BACKLOG.weight), least_wait_s(age_s));
         let later = if log_bytes > 0 { Lack::Changes } else { Lack::Backlog };
         let lack = if age_s < NEWS_S { Lack::News } else { later };
-        let typical = Group { lack, weight, least_wait_s, is_pressing, is_typical: true, ..BACKLOG };
+        let typical = Group { lack, weight, least_wait_s, claim, is_typical: true, ..behind };
+        let recent = Group { lack, weight, claim: on_the_way.filter(|_| release.has_urgent_checkpoint()), ..behind };
+        let strands = checkpoints::strands(release, self.view);
+        let is_other_revocation = |it: &Release| it.class != release.class && it.urgent != Version::NONE;
+        let stranded = match strands {
+            // A patch after a gap has most often only ended a rollout. And a guess takes nothing from a revocation.
+            Strands::Perhaps if typical_bytes > 0 || releases(self.view).any(is_other_revocation) => behind,
+            // Most listeners need only the statement, so a bundle that would be late anyway takes nothing from it.
+            _ => Group { claim: on_the_way, is_typical: false, ..typical },
+        };
         let few_bytes = log_bytes.min(FEW_CHANGES * typical_bytes.max(LEAST_CHANGE_BYTES));
-        let mut newer_bytes = 0;
+        let (general, mut newer_bytes) = (release.general_body(), 0);
         for spec in release.payloads().take(release.segments.len() + usize::from(!release.opens_with_checkpoint)) {
             // This payload's part in the last bytes of the release.
             let part = |bytes: u64| bytes.saturating_sub(newer_bytes).min(spec.len);
+            let stranded_bytes =
+                if strands != Strands::No && release.whole().any(|it| it == spec) { spec.len } else { 0 };
             let groups = [
                 Group { bytes: part(typical_bytes), ..typical },
-                Group { bytes: part(recent_bytes(release)), lack, weight, is_pressing, ..BACKLOG },
-                Group { bytes: part(few_bytes), lack: Lack::Changes, least_wait_s, is_pressing, ..BACKLOG },
-                Group { bytes: part(log_bytes), is_pressing, ..BACKLOG },
-                Group {
-                    bytes: if self.terms.listeners.are_enrolled { 0 } else { spec.len.max(1) },
-                    is_pressing,
-                    ..BACKLOG
-                },
+                Group { bytes: part(recent_bytes(release)), ..recent },
+                Group { bytes: stranded_bytes, ..stranded },
+                Group { bytes: part(few_bytes), lack: Lack::Changes, least_wait_s, ..behind },
+                Group { bytes: part(log_bytes), ..behind },
+                Group { bytes: if self.terms.listeners.are_enrolled { 0 } else { spec.len.max(1) }, ..behind },
             ];
             let groups = groups.into_iter().chain(urgent.map(|it| Group { bytes: part(typical_bytes), ..it }));
+            let is_general = general.payloads().any(|shared| shared == spec);
             let most_bytes = match role {
                 Role::Passed(Sequel::Appended(bytes)) if newer_bytes == 0 => bytes,
                 Role::Shortcut(Sequel::Appended(_)) if newer_bytes > 0 => 0,
-                Role::Staged(_) if release.general_body().payloads().any(|shared| shared == spec) => 0,
+                Role::Staged(_) if is_general => 0,
                 Role::Staged(Some(bytes)) if bytes <= release.tail.len() as u64 => 0,
                 Role::Staged(Some(bytes)) if *spec != release.checkpoint.payload => bytes.saturating_sub(newer_bytes),
                 _ => u64::MAX,
             };
             let is_checkpoint = *spec == release.checkpoint.payload;
             let later_bytes = if is_checkpoint { log_bytes - release.checkpoint_offset() } else { newer_bytes };
-            let groups = groups.map(|it| Group { bytes: it.bytes.min(most_bytes), later_bytes, ..it });
+            // Whoever began with the general release's checkpoint alone lacks the earlier steps of a staged segment.
+            let lacks_start = !is_general && general.log_len() > 0 && general.checkpoint_offset() == general.log_len();
+            let bytes =
+                |it: Group| if lacks_start && it.lack == Lack::Backlog { it.bytes } else { it.bytes.min(most_bytes) };
+            let groups = groups.map(|it| Group { bytes: bytes(it), later_bytes, ..it });
             let groups = Vec::from_iter(groups.filter(|group| group.bytes > 0).filter(is_served));
             let has_newcomers = release.opens_with_checkpoint && groups.iter().any(|it| it.bytes == spec.len);
             let opening_bytes = (spec.len / OPENING_PARTS).min(OPENING_LAGS * typical_bytes);
             let need_bytes = match role {
-                _ if newer_bytes > 0 => spec.len,
+                _ if newer_bytes > 0 || (stranded_bytes > 0 && typical_bytes == 0) => spec.len,
                 Role::Passed(Sequel::Appended(bytes)) => bytes,
                 Role::Staged(Some(bytes)) => part(bytes),
                 _ => part(typical_bytes).max(if has_newcomers { opening_bytes } else { 0 }),

@@ -76,6 +76,15 @@ impl FountainShape {
         Self::of(&LinkConfig { mtu, ..TYPICAL_BEAM })
     }
 
+    /// The shape that suits the beams of both.
+    pub fn shared_with(self, other: Self) -> Self {
+        Self {
+            least_classes: self.least_classes.min(other.least_classes),
+            symbol_size: self.symbol_size.min(other.symbol_size),
+            room_bytes: self.room_bytes.min(other.room_bytes),
+        }
+    }
+
     pub fn most_ending_bytes(&self) -> u64 {
         self.room_bytes / ENDING_PARTS
     }

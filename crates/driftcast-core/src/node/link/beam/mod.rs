@@ -6,6 +6,7 @@
 mod checkpoints;
 mod cycle;
 mod demand;
+mod first;
 mod fountain;
 mod heartbeats;
 mod item;

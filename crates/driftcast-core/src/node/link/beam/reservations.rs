@@ -60,7 +60,14 @@ pub fn judge(
         let share =
             if programme.reservation.sent_bytes > 0 { Share { from, ..allowance.share } } else { allowance.share };
         let left = if programme.is_root() { allowance } else { Allowance { urgent_bytes, share, ..allowance } };
-        programme.reservation.kept_bytes > 0 || config.permits(left.for_version(programme.urgent), Traffic::Urgent)
+        // Each start would spend an unsaved reserve again, so it pays only for what it can finish, and to announce the rest.
+        let can_finish =
+            programme.item.need_bytes.saturating_sub(programme.reservation.sent_bytes) <= left.urgent_bytes;
+        let statement_bytes =
+            programme.item.statement.pieces().iter().map(|piece| piece.len() + config.mtu).sum::<usize>();
+        let is_news = programme.reservation.sent_bytes < statement_bytes as u64;
+        let traffic = Traffic::of(can_finish || is_news || !allowance.is_unsaved);
+        programme.reservation.kept_bytes > 0 || config.permits(left.for_version(programme.urgent), traffic)
     }
 }
 

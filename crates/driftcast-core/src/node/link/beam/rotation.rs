@@ -103,7 +103,9 @@ impl Rotation {
             effects.counters.sent_proof_bytes += bytes.len() as u64;
             effects.counters.sent_symbol_bytes += symbols.len() as u64;
             bytes.extend_from_slice(symbols);
-            match frames.back_mut().filter(|last| is_open && rhythm.joins(part, last.len(), has_statement)) {
+            let joins =
+                |last: &[u8]| rhythm.joins(part, last.len(), has_statement) && wire::can_join(last, &bytes, rhythm.mtu);
+            match frames.back_mut().filter(|last| is_open && joins(last)) {
                 Some(last) => last.extend(bytes),
                 None => {
                     frames.push_back(bytes);

@@ -2,10 +2,14 @@
 //! airtime* is the time that those bytes would take on the whole beam, without proofs or losses. The airtime is given
 //! out in this order:
 //!
-//! 1. *Minimum shares* bring each need within the promised ten minutes.
+//! 1. *Minimum shares* bring each need within the promised ten minutes. Those of revocations come [first].
 //! 2. Small changes get what brings them in about two.
 //! 3. The newest revocations get the rest, up to the share beyond which no listener would notice.
 //! 4. What they leave goes to everything.
+
+use std::collections::BTreeMap;
+
+use super::first::{self, Claim};
 
 /// The contact after which a device is promised the latest version.
 pub const PROMISE_S: f64 = 600.0;
@@ -31,7 +35,7 @@ pub const MOST_MIN_SHARES: f64 = 0.95;
 /// Minimum shares beyond what is promised leave the newest revocation what brings it in this much bare airtime, within
 /// these limits.
 const URGENT_WAIT_S: f64 = 5.0;
-const LEAST_URGENT: [f64; 2] = [1.0 / 3.0, 2.0 / 3.0];
+pub const LEAST_URGENT: [f64; 2] = [1.0 / 3.0, 2.0 / 3.0];
 /// A small need's minimum share is mostly an allowance for chance, so this many times the minimum share brings it in
 /// about two minutes.
 const SMALL_CHANGE_FACTOR: f64 = 4.0;
@@ -43,6 +47,11 @@ const CHANGES_PART: f64 = 1.0 / 3.0;
 const STAY_S: f64 = 30.0;
 /// Revocations leave this much, so that nothing stops altogether.
 const LEAST_LEFT: f64 = 0.01;
+/// A smaller share is a rounding error.
+const LEAST_SHARE: f64 = 1e-9;
+
+/// Minimum shares by item, which the beam may have no room for.
+pub type Wish = BTreeMap<usize, f64>;
 
 /// What a group of listeners lacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -90,8 +99,12 @@ pub struct Group {
     pub least_wait_s: f64,
     /// The most of the beam that they may have beyond their minimum share.
     pub most_share: f64,
-    /// Whether these bytes are of the newest revocation's class.
+    /// Whether these bytes are of the class of a [pressing](super::urgency::Urgency::is_pressing) revocation.
     pub is_pressing: bool,
+    /// Set if they need these bytes for a revocation that is news.
+    pub claim: Option<Claim>,
+    /// Whether they may need these bytes for a revocation of any age.
+    pub leads_to_revocation: bool,
     /// Whether they are what most listeners lack of their release.
     pub is_typical: bool,
 }
@@ -164,7 +177,7 @@ pub fn shares(needs: &[Need], min_shares: &[f64], most_urgent: f64) -> Vec<f64> 
     let changes = needs.iter().filter(|need| need.is_small_change());
     let quicken = |need: &Need| {
         // A listener who leaves without these must fetch them again with the class's next revocation.
-        let haste = if need.group.is_pressing && newest(needs).all(|it| it.item != need.item) { 2.0 } else { 1.0 };
+        let haste = if need.group.is_pressing && pressing(needs).all(|it| it.item != need.item) { 2.0 } else { 1.0 };
         Vessel { gain: 1.0, cap: haste * need.quick_share(), item: need.item }
     };
     let (revocations, others): (Vec<&Need>, Vec<_>) = needs.iter().partition(|need| need.lacks(Lack::Revocation));
@@ -182,33 +195,54 @@ pub fn shares(needs: &[Need], min_shares: &[f64], most_urgent: f64) -> Vec<f64> 
 
 /// A minimum share for each of `count` items.
 ///
-/// Every need is promised its minimum share if the beam can carry them all in half of the time. If not, the news is
-/// promised its minimum shares if that fits. The rest fill that time cheapest first, starting with the newest
-/// revocation's class.
+/// Revocations have theirs [first]. Of what they leave, every need is promised its minimum share if the beam can carry
+/// them all in half of the time. If not, the news is promised its minimum shares if that fits. The rest fill that time
+/// cheapest first, starting with the classes of pressing revocations.
 pub fn min_shares(needs: &[Need], count: usize) -> Vec<f64> {
     let mut order = Vec::from_iter(needs.iter().filter(|it| it.can_have_min_share()));
-    let news = order.iter().copied().filter(|need| need.lacks(Lack::News));
+    let mut first = first::shares(needs, count);
+    let is_claimed = |need: &Need| need.group.claim.is_some() && need.group.is_typical && first[need.item] > 0.0;
+    let news = needs.iter().filter(|need| need.lacks(Lack::News) && (need.can_have_min_share() || is_claimed(need)));
     let (is_all_promised, is_news_promised) = (all_fit(needs, count), all_fit(news, count));
     let is_first = |need: &Need| is_all_promised || need.is_promised || (is_news_promised && need.lacks(Lack::News));
     let rank = |need: &Need| (!is_first(need), !need.group.is_pressing, !need.lacks(Lack::News));
     order.sort_by(|a, b| rank(a).cmp(&rank(b)).then(a.airtime_s.total_cmp(&b.airtime_s)));
 
-    let kept = newest(needs).map(Need::kept_share).sum::<f64>().min(LEAST_URGENT[1]);
-    let (mut room, mut min_shares) = (Room(vec![0.0; count]), vec![0.0; count]);
+    let kept = pressing(needs).map(Need::kept_share).sum::<f64>().min(LEAST_URGENT[1]);
+    let (mut room, mut min_shares) = (Room(vec![0.0; count]), first.clone());
     for need in order.into_iter().filter(|need| room.admit(need)) {
-        let is_its_own = newest(needs).any(|it| it.item == need.item);
-        let owed = if is_its_own { 0.0 } else { kept - newest(needs).map(|it| min_shares[it.item]).sum::<f64>() };
+        let is_its_own = pressing(needs).any(|it| it.item == need.item);
+        let owed = if is_its_own { 0.0 } else { kept - pressing(needs).map(|it| min_shares[it.item]).sum::<f64>() };
         let spare = (MOST_MIN_SHARES.min(1.0 - owed) - total(&min_shares)).max(0.0);
         // With no revocation to make room for, all minimum shares are scaled down alike, which leaves each enough.
         let most = if is_first(need) || kept == 0.0 { f64::INFINITY } else { spare };
         min_shares[need.item] += (need.min_share() - min_shares[need.item]).clamp(0.0, most);
     }
-    let scale = (MOST_MIN_SHARES / total(&min_shares)).min(1.0);
-    min_shares.iter().map(|min_share| min_share * scale).collect()
+    if total(&min_shares) <= MOST_MIN_SHARES {
+        return min_shares;
+    }
+    let scaled = min_shares.into_iter().enumerate().map(|(item, share)| Vessel { item, gain: share, cap: share });
+    pour(MOST_MIN_SHARES - total(&first), scaled.filter(|vessel| vessel.gain > LEAST_SHARE), &mut first);
+    first
 }
 
-/// The needs of those who lack the newest revocation.
-fn newest(needs: &[Need]) -> impl Iterator<Item = &Need> {
+/// Has `wish` ask at least `min_share` for an item.
+pub fn wish_for(wish: &mut Wish, item: usize, min_share: f64) {
+    let wished = wish.entry(item).or_default();
+    *wished = wished.max(min_share);
+}
+
+/// Raises each minimum share the same part of the way to the `wish`, until together they reach `limit`.
+pub fn raise(min_shares: &mut [f64], wish: &Wish, limit: f64) {
+    let lacked = Vec::from_iter(
+        wish.iter().map(|(&item, min_share)| (item, min_share - min_shares[item])).filter(|it| it.1 > 0.0),
+    );
+    let part = (limit - min_shares.iter().sum::<f64>()) / lacked.iter().map(|it| it.1).sum::<f64>();
+    lacked.into_iter().for_each(|(item, more)| min_shares[item] += more * part.clamp(0.0, 1.0));
+}
+
+/// The needs of those who lack a pressing revocation.
+fn pressing(needs: &[Need]) -> impl Iterator<Item = &Need> {
     needs.iter().filter(|need| need.lacks(Lack::Revocation) && need.group.is_pressing)
 }
 
@@ -248,7 +282,7 @@ fn pour(amount: f64, vessels: impl Iterator<Item = Vessel>, shares: &mut Vec<f64
     *shares = at_level(high);
 }
 
-fn total(shares: &[f64]) -> f64 {
+pub fn total(shares: &[f64]) -> f64 {
     shares.iter().sum()
 }
 

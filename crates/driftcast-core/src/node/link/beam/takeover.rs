@@ -5,13 +5,14 @@
 //! ten minutes, then the lanes do, and only what is left makes the fountain faster. `journal/beam-earlier-listeners.md` has
 //! the figures.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use super::demand::{self, BACKLOG, NEWS_S, Terms};
+use super::demand::{self, BACKLOG, Terms};
+use super::first::{self, Claim};
 use super::fountain::{FountainShape, LONGEST_GAP_US, OnAir};
 use super::item::Item;
-use super::shares::{self, Group, Lack, MOST_MIN_SHARES, Need, PROMISE_S};
-use super::urgency::{HOUR_S, Urgency};
+use super::shares::{self, Group, Lack, MOST_MIN_SHARES, Need, PROMISE_S, Wish, raise};
+use super::urgency::{HOUR_S, NEWS_S, Urgency};
 use crate::node::job::fountain::LEAST_ENTRIES;
 use crate::node::link::{LinkConfig, Traffic, View};
 use crate::payload::fountain::Entry;
@@ -59,9 +60,6 @@ pub fn min_shares(
     takeover.min_shares(shares::all_fit(needs, items.len()))
 }
 
-/// Minimum shares by item, which the beam may have no room for.
-type Wish = BTreeMap<usize, f64>;
-
 /// What a listener lacks of the fountain's content.
 #[derive(Clone, Copy)]
 struct Lacked {
@@ -107,6 +105,8 @@ struct Takeover<'a> {
     releases: Vec<Carried<'a>>,
     served: Vec<Served>,
     unserved: Vec<Need>,
+    /// The fountain's claim beside a revocation that it lacks, if it has more of them than lanes could bring.
+    claim: Option<Claim>,
     /// The fountain's place, which is after all other items.
     place: usize,
 }
@@ -134,16 +134,22 @@ impl<'a> Takeover<'a> {
         };
         let news_fit =
             shares::all_fit(needs.iter().filter(|it| it.lacks(Lack::News) && it.can_have_min_share()), items.len());
+        // A revocation that the fountain lacks may leave it next to nothing, so the others then keep their own lanes.
+        let has_rival = needs.iter().any(|it| is_claimed(it, &items[it.item]) && serve(*it).is_none());
+        let small = Vec::from_iter(needs.iter().copied().filter(|it| serve(*it).is_some()));
+        let keeps_lanes = has_rival && first::all_fit(&small, items.len());
+        let has_lane = |need: &Need| need.lacks(Lack::Revocation) || (keeps_lanes && need.group.claim.is_some());
         let (mut served, mut unserved) = (Vec::new(), Vec::new());
         for need in needs {
-            match serve(*need).filter(|_| !need.lacks(Lack::Revocation)) {
+            match serve(*need).filter(|_| !has_lane(need)) {
                 Some(it) => served.push(it),
                 None => {
                     unserved.push(Need { is_promised: outranks_fountain(need, &items[need.item], news_fit), ..*need })
                 }
             }
         }
-        suits.then_some(Self { on_air, config, urgency, releases, served, unserved, place: items.len() })
+        let claim = served.iter().filter_map(|it| it.need.group.claim).min().filter(|_| has_rival);
+        suits.then_some(Self { on_air, config, urgency, releases, served, unserved, claim, place: items.len() })
     }
 
     /// `all_fit` says whether every need is promised its minimum share.
@@ -162,11 +168,14 @@ impl<'a> Takeover<'a> {
         let goes_first = self.left_out_s() >= NEWS_S;
         let rounds = Need { is_promised: goes_first, ..rounds };
         let news = Need { is_promised: goes_first, ..self.need(Lack::News, self.airtime_s(NEWS)) };
+        let news = Need { group: Group { claim: self.claim, is_typical: true, ..news.group }, ..news };
         let all = with(&[rounds, news, self.need(Lack::Changes, self.airtime_s(CONTENT))], &|_| true);
 
         let is_news = |it: &&Need| it.group.is_typical && it.lacks(Lack::News) && it.can_have_min_share();
         let news_fit = shares::all_fit(self.unserved.iter().filter(is_news).chain([&news]), self.place + 1);
-        let is_promised = |it: &&Need| all_fit || it.is_promised || it.is_small_change() || (news_fit && is_news(it));
+        let is_promised = |it: &&Need| {
+            all_fit || it.is_promised || it.group.claim.is_some() || it.is_small_change() || (news_fit && is_news(it))
+        };
         let changes = if all_fit { CONTENT } else { LATEST };
         let mut min_shares = with(&[rounds, news, self.need(Lack::Changes, self.airtime_s(changes))], &is_promised);
         let limit = if goes_first { MOST_TOGETHER } else { MOST_BESIDE_URGENT };
@@ -209,8 +218,7 @@ impl<'a> Takeover<'a> {
     fn lanes(&self, min_share_of: fn(&Need) -> f64, is_counted: impl Fn(&&Served) -> bool) -> Wish {
         let mut min_shares = Wish::new();
         for Served { need, .. } in self.served.iter().filter(is_counted) {
-            let min_share = min_shares.entry(need.item).or_default();
-            *min_share = min_share.max(min_share_of(need));
+            shares::wish_for(&mut min_shares, need.item, min_share_of(need));
         }
         min_shares
     }
@@ -251,19 +259,15 @@ impl<'a> Takeover<'a> {
     }
 }
 
+/// Whether most listeners need this of a release for a revocation that is news.
+fn is_claimed(need: &Need, item: &Item) -> bool {
+    need.group.claim.is_some() && need.group.is_typical && item.statement.head().kind != Kind::Root
+}
+
 /// The fountain is of no use without the roots, so it must not take their room. Nor may it take that of the steps to the
 /// newest revocation. Few listeners lack the checkpoint before those steps, so that goes first only if all the news fits.
 fn outranks_fountain(need: &Need, Item { statement, payload, .. }: &Item, news_fit: bool) -> bool {
     let is_rare = need.lacks(Lack::Backlog) || (need.lacks(Lack::News) && !need.group.is_typical && !news_fit);
     let is_whole = is_rare && payload.is_some_and(|spec| spec.len == need.group.bytes);
     statement.head().kind == Kind::Root || (need.group.is_pressing && !is_whole)
-}
-
-/// Raises each minimum share the same part of the way to the `wish`, until together they reach `limit`.
-fn raise(min_shares: &mut [f64], wish: &Wish, limit: f64) {
-    let lacked = Vec::from_iter(
-        wish.iter().map(|(&item, min_share)| (item, min_share - min_shares[item])).filter(|it| it.1 > 0.0),
-    );
-    let part = (limit - min_shares.iter().sum::<f64>()) / lacked.iter().map(|it| it.1).sum::<f64>();
-    lacked.into_iter().for_each(|(item, more)| min_shares[item] += more * part.clamp(0.0, 1.0));
 }

@@ -1,7 +1,8 @@
 //! A *shortcut* is an urgent release that routine ones have since replaced. Every later release brings its decision too,
 //! but may cost more than a slow link carries in ten minutes, or than a budget's reserve holds.
 //!
-//! A [donor](Class::donor) is a former release that is offered in the same way, for a checkpoint that is not here.
+//! A [donor](Class::donor) is a former release that is offered in the same way, for a checkpoint or for steps that
+//! are not here.
 
 use std::collections::BTreeMap;
 
@@ -62,11 +63,17 @@ impl Shortcuts {
         false
     }
 
-    /// The donor to offer to one who needs a checkpoint for itself, and has no sender for it.
+    /// The donor to offer to one who needs a payload for itself, and has no sender for it.
     fn donor_for<'a>(&mut self, cx: &Context<'a>, request: &Request, timing: &Timing) -> Option<&'a Release> {
         let View { catalog, holdings, .. } = cx.view;
         let is_asked = |id: &&PayloadId| id.tag() == request.tag && request.senders.is_empty();
-        let donor = |class: &'a Class| class.donor(*class.work.unmade.iter().find(is_asked)?, &catalog.trust, holdings);
+        let donor = |class: &'a Class| {
+            let unmade = class.work.unmade.iter().find(is_asked);
+            unmade.and_then(|id| class.donor(*id, &catalog.trust, holdings)).or_else(|| {
+                class.active.as_ref()?.payloads().find(|spec| is_asked(&&spec.id) && !cx.view.is_whole(spec.id))?;
+                class.original(&catalog.trust, holdings)
+            })
+        };
         let donor = catalog.classes.values().find_map(donor).filter(|_| request.priority > Priority::Carried)?;
         let due_at = self.donors_due_at.entry(donor.class.id()).or_default();
         (*due_at <= cx.now).then(|| *due_at = cx.now + timing.patience_us().max(STUCK_US)).map(|()| donor)

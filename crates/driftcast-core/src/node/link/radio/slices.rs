@@ -16,8 +16,9 @@ use crate::wire::{self, Part};
 
 const SPELL_ROUNDS: u64 = 2;
 /// A slice carries this many times its overhead. With a tenth of the air, the shortest frames leave gaps of nine or more
-/// times that overhead, and the slice that brings most through a gap is the geometric mean of the two.
-const SLICE_OVERHEADS: usize = 2;
+/// times that overhead, and the slice that brings most through a gap is the geometric mean of the two. These are a little
+/// shorter, so that enough of them arrive on a radio that also loses frames.
+const SLICE_OVERHEADS: f64 = 1.5;
 /// About half of such slices arrive, so this many are sent for each that is needed.
 const SENT_PER_NEEDED: f64 = 2.5;
 /// So many frames are joined at a time. Each one's slices follow each other, so a liar cannot fit more between two.
@@ -50,7 +51,7 @@ impl Slicer {
         // The first spell has whole frames, since they arrive if this device hears what the neighbour hears.
         let is_spell =
             self.is_wanted(now) && now.since(self.wanted_since) / (SPELL_ROUNDS * timing.round_us()) % 2 == 1;
-        let slice_bytes = SLICE_OVERHEADS * (timing.config.frame_overhead + OVERHEAD_BYTES);
+        let slice_bytes = (SLICE_OVERHEADS * (timing.config.frame_overhead + OVERHEAD_BYTES) as f64) as usize;
         let needed = frame.len().div_ceil(slice_bytes).min(MOST_NEEDED);
         if is_spell && let Some(parts) = slice::cut(frame, rng.u32(..).to_le_bytes(), needed) {
             // With the label in front, every governor counts the slices of symbols as symbols.

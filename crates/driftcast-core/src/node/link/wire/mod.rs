@@ -9,6 +9,7 @@ mod pages;
 mod portion;
 mod pushed;
 mod reports;
+mod seeking;
 mod synopsis;
 
 use std::collections::BTreeMap;
@@ -22,6 +23,7 @@ pub use self::editions::SUBSCRIPTION_US;
 use self::pace::Pace;
 use self::pages::Pages;
 use self::portion::Portion;
+use self::seeking::Seeking;
 use super::budget::admission::{Admission, Verdict};
 use super::budget::ration::{Ration, pause_us};
 use super::budget::window::Window;
@@ -103,6 +105,9 @@ pub struct Peer {
     /// The best urgent payload among them, and what is lacking of it.
     best: Option<PayloadId>,
     best_bytes: u64,
+    /// See [`View::needs_shortcut`].
+    needs_shortcut: bool,
+    seeking: Seeking,
     /// Whether a long payload waits for the budget.
     pub awaits_refill: bool,
     /// The payloads that the last report asked for, and the best priority among them.
@@ -169,6 +174,8 @@ impl Peer {
             need: None,
             best: None,
             best_bytes: 0,
+            needs_shortcut: false,
+            seeking: Seeking::default(),
             awaits_refill: false,
             asked: Vec::new(),
             asked_priority: None,
@@ -273,6 +280,7 @@ impl Peer {
         self.is_granted = theirs.wants_reply && self.is_held() && self.disagrees() && self.replies.grant(now, &timing);
         let is_back = std::mem::take(&mut self.unanswered) >= FULL_RETRIES || (was_held_back && !self.is_held());
         if is_back {
+            self.seek_again();
             self.pace.excuse();
         }
         let has_news = had_agreed && self.disagrees() && self.is_held();
@@ -333,6 +341,10 @@ impl Peer {
             lacked.extend(self.probably_lost(catalog, heard));
         }
         advert::lacked(cx.view, heard, |statement| lacked.push(statement));
+        if !is_held && !self.disagrees() {
+            lacked.extend(advert::revocations(catalog, heard.sought).map(|revocation| revocation.statement()));
+        }
+        self.hear_sought(cx, heard.sought);
         // An advert does not say which of the delegates' heartbeats its sender has, and the next may be a minute away.
         let is_first = heard.epoch == catalog.trust.epoch() && !std::mem::replace(&mut self.has_answered, true);
         if is_first && !self.is_metered && !is_held {
@@ -443,8 +455,12 @@ impl Peer {
         for statement in news.statements.iter().filter(|_| !is_from_peer) {
             self.push(cx, statement, has_urgent_news, news.has_objections);
         }
-        let (had_need, old_best) = (self.need.is_some(), self.best);
+        let (had_need, old_best, was_seeking) = (self.need.is_some(), self.best, self.is_seeking());
         self.review_needs(cx);
+        self.give_sought(cx);
+        if !was_seeking && self.is_seeking() {
+            self.report.hurry(now, self.timers.timing.answer_us());
+        }
         let urgent = Some(Priority::Urgent);
         self.owes_receipt |=
             (has_urgent_news && is_from_peer) || (self.asked_priority == urgent && self.need != urgent);
@@ -497,7 +513,9 @@ impl Peer {
         let best = verdicts().find(|(_, verdict)| is_asked(*verdict)).map(|(wanted, _)| wanted);
         (self.need, self.best) = (best.map(priority), best.filter(|it| it.urgent).map(|it| it.id));
         self.best_bytes = self.best.and_then(|id| cx.view.partial(id)).map_or(0, |partial| partial.needed_bytes());
+        self.needs_shortcut = cx.view.needs_shortcut();
         self.awaits_refill = self.is_metered && verdicts().any(|(_, verdict)| verdict == Verdict::AfterRefill);
+        self.review_seeking(cx);
     }
 
     /// Whether tries are known to cost somebody a budget.
@@ -519,6 +537,8 @@ impl Peer {
         !self.is_consistent
             || self.disagrees()
             || self.need.is_some()
+            || self.needs_shortcut
+            || self.is_seeking()
             || !self.has_echoed(self.changed_at.max(self.resumed_at))
     }
 
@@ -567,7 +587,7 @@ fn is_awaited(theirs: Option<Synopsis>, statement: &Statement) -> bool {
 /// Changes whenever the device knows, can give or needs something else.
 fn fingerprint(view: View<'_>) -> u64 {
     let mut hasher = FxHasher::default();
-    (view.catalog.trust.epoch(), view.catalog.digest).hash(&mut hasher);
+    (view.catalog.trust.epoch(), view.catalog.digest, view.needs_shortcut()).hash(&mut hasher);
     view.catalog.inventory().for_each(|(id, _)| advert::can_give(view, id).hash(&mut hasher));
     needy(view).for_each(|(wanted, _)| wanted.id.hash(&mut hasher));
     hasher.finish()

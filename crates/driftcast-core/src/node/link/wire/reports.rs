@@ -12,7 +12,7 @@ use crate::node::link::tuning::{HELD_REPORT_US, LONGEST_NOTICE_US, LONGEST_SILEN
 use crate::node::link::view::needy;
 use crate::node::link::{Allowance, Context, Traffic, advert};
 use crate::payload::PayloadId;
-use crate::wire::{Advert, PeerState, Priority, Request};
+use crate::wire::{Advert, PeerState, Priority, Request, SEAL_BYTES};
 
 /// A peer with a later urgent version sends it without seeing the inventory, which only the tries after these include.
 const SHORT_TRIES: u32 = 2;
@@ -174,8 +174,9 @@ impl Peer {
         }
         if !is_bare {
             let inventory = has_page.then(|| self.pages.take(cx.view, timing.config.mtu));
-            Advert { inventory, ..advert::compose(cx.view.catalog, [0; 2], draw) }.write(out);
-            requests = self.compose_requests(cx, draw, timing.config.mtu.saturating_sub(out.len()));
+            Advert { inventory, sought: self.take_sought(), ..advert::compose(cx.view.catalog, [0; 2], draw) }
+                .write(out);
+            requests = self.compose_requests(cx, draw, timing.config.mtu.saturating_sub(out.len() + SEAL_BYTES));
             requests.iter().for_each(|request| request.write(out));
         }
         self.asked = requests.iter().map(|request| request.tag).collect();

@@ -8,6 +8,7 @@ use flate2::bufread::MultiGzDecoder;
 use serde::de::{DeserializeOwned, Deserializer, IgnoredAny, MapAccess, Visitor};
 
 use crate::publish::guard::containers::MAX_UNPACKED_BYTES;
+use crate::publish::guard::tarball;
 
 /// The magic number, and the only compression method that gzip has.
 pub const GZIP_START: [u8; 3] = [0x1f, 0x8b, 8];
@@ -47,13 +48,12 @@ impl Archive {
     fn read_tar(tar: &mut dyn Read) -> Option<Self> {
         let (mut found, mut roots) = (Self::default(), None::<Vec<Option<String>>>);
         let (mut patches, mut signatures) = (None::<Vec<IgnoredAny>>, None::<IgnoredAny>);
-        for entry in tar::Archive::new(tar.take(MAX_UNPACKED_BYTES)).entries().ok()? {
-            let entry = entry.ok()?;
-            if !entry.header().entry_type().is_file() {
-                continue;
+        tarball::walk(&mut tar.take(MAX_UNPACKED_BYTES), |member| {
+            if !member.kind.is_file() {
+                return Some(());
             }
             found.has_files = true;
-            let path = String::from_utf8_lossy(&entry.path_bytes()).into_owned();
+            let (path, entry) = (String::from_utf8_lossy(&member.path), member.content);
             match path.rsplit('/').next()? {
                 name if name.ends_with(".manifest") => read_member(entry, "roots", &mut roots)?,
                 name if name.ends_with("signatures.json") => read_member(entry, "signatures", &mut signatures)?,
@@ -64,7 +64,8 @@ impl Archive {
                 "data.yaml" | "data.yml" | "policy.wasm" | "plan.json" => found.has_policy = true,
                 name => found.has_policy |= name.ends_with(".rego"),
             }
-        }
+            Some(())
+        })?;
         let trimmed = |root: Option<String>| root.unwrap_or_default().trim_matches('/').to_owned();
         let roots = roots.map(|roots| roots.into_iter().map(trimmed).collect::<Vec<_>>());
         Some(Self {

@@ -41,6 +41,11 @@ pub enum Refusal {
          `driftcast issuer retire` as --empty-bundle"
     )]
     NoEmptyBundle(ClassName),
+    #[error(
+        "{0} has no general bundle, so an OPA that verifies signatures would keep this one if its rollout ended; first \
+         publish a signed bundle for everyone, which may be an empty one"
+    )]
+    NoWayBack(ClassName),
     #[error("the empty bundle {0}")]
     BadEmptyBundle(String),
 }
@@ -71,6 +76,7 @@ impl Past {
         let given = match content {
             Content::Nothing => None,
             Content::EmptyForOpa(empty) => Some(empty),
+            Content::Staged(..) => return check_way_back(shelves[0], self.check_bundle(shelves, bundle)?),
             _ => return self.check_bundle(shelves, bundle),
         };
         let (shelf, kinds) = (shelves[0], merged(self.unstated(shelves, 1).into_iter().chain(self.stated.clone())));
@@ -114,6 +120,17 @@ impl Past {
             kinds.extend(archive.map(|archive| archive.kind()));
         }
         merged(kinds)
+    }
+}
+
+/// A rollout can end unasked, as by a revocation of keys, and OPA must then take what the general release gives it.
+fn check_way_back(shelf: &Shelf<'_>, kinds: Option<OpaClass>) -> Result<Option<OpaClass>, Refusal> {
+    let has_bundle = |general: &Release| !general.retires || general.opa.iter().any(|opa| opa.empty_bundle.is_some());
+    match kinds {
+        Some(kinds) if kinds.is_signed && !shelf.releases.first().is_some_and(has_bundle) => {
+            Err(Refusal::NoWayBack(shelf.class.clone()))
+        }
+        kinds => Ok(kinds),
     }
 }
 

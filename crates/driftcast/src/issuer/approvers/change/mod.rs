@@ -6,8 +6,9 @@ use std::io::Read;
 use std::time::{Duration, Instant};
 
 use driftcast_core::{MAX_BUNDLE_BYTES, sha256};
+use driftcast_issuer::guard::tarball::{self, Doubt, Member};
 use flate2::read::MultiGzDecoder;
-use similar::{Algorithm, capture_diff_slices_deadline, group_diff_ops};
+use similar::{Algorithm, ChangeTag, capture_diff_slices_deadline, group_diff_ops};
 
 const MAX_SHOWN_LINES: usize = 2_000;
 const MAX_COMPARED_LINES: usize = 4_000_000;
@@ -17,6 +18,8 @@ const CONTEXT_LINES: usize = 3;
 const LONG_LINE_BYTES: usize = 200;
 /// After this the comparison is still right, but no longer the shortest.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// Unicode counts these as letters or symbols, and yet they are drawn as nothing.
+const BLANKS: &str = "\u{115f}\u{1160}\u{2800}\u{3164}\u{ffa0}\u{fffc}\u{13441}\u{13442}\u{1d159}";
 
 /// A bundle's files, by their headings.
 type Members = BTreeMap<String, Vec<u8>>;
@@ -38,7 +41,7 @@ pub fn describe(present: &[u8], proposed: &[u8]) -> Vec<String> {
     if present == proposed {
         return vec!["the bundle stays the same".into()];
     }
-    let ([old, new], deadline, mut lines) =
+    let ([(old, old_doubts), (new, new_doubts)], deadline, mut lines) =
         ([present, proposed].map(members), Instant::now() + PATIENCE, Lines::default());
     for name in old.keys().chain(new.keys()).collect::<BTreeSet<_>>() {
         let (how, old, new): (_, &[u8], &[u8]) = match (old.get(name), new.get(name)) {
@@ -51,6 +54,10 @@ pub fn describe(present: &[u8], proposed: &[u8]) -> Vec<String> {
         compare(old, new, deadline, &mut lines);
     }
     let Lines { mut shown, hidden } = lines;
+    for (which, doubts) in [("present", old_doubts), ("proposed", new_doubts)] {
+        let effect = "so a program may find other files in it than are shown";
+        shown.extend(doubts.iter().map(|doubt| format!("CAUTION: the {which} archive has {doubt}, {effect}")));
+    }
     shown.extend(shown.is_empty().then(|| "the files are the same, and only their packing differs".into()));
     shown.extend(
         (hidden > 0).then(|| format!("CAUTION: {hidden} more lines are not shown; read them with --extract DIR")),
@@ -60,41 +67,47 @@ pub fn describe(present: &[u8], proposed: &[u8]) -> Vec<String> {
 
 /// Text without the characters that could move a terminal's cursor, reorder a line, or not show at all.
 pub fn escaped(text: &str) -> String {
-    let shown = |c: char| if "\"'\\\t".contains(c) { c.to_string() } else { c.escape_debug().to_string() };
-    text.chars().map(shown).collect()
+    let shown = |c: char| match c {
+        '"' | '\'' | '\\' | '\t' => c.to_string(),
+        _ if BLANKS.contains(c) => c.escape_unicode().to_string(),
+        _ => c.escape_debug().to_string(),
+    };
+    let (words, trailing_space) = text.split_at(text.trim_end_matches([' ', '\t']).len());
+    words.chars().map(shown).chain([trailing_space.escape_unicode().to_string()]).collect()
 }
 
-fn members(bundle: &[u8]) -> Members {
+/// A second line for one that is not ASCII, since a letter of another script can look just like a Latin one.
+fn spelling(text: &str) -> Option<String> {
+    let spelt = |c: char| if c.is_ascii() { c.to_string() } else { c.escape_unicode().to_string() };
+    let spelt = (!text.is_ascii()).then(|| String::from_iter(escaped(text).chars().map(spelt)))?;
+    Some(format!("\nCAUTION: that line is not all ASCII: {spelt}"))
+}
+
+fn members(bundle: &[u8]) -> (Members, BTreeSet<Doubt>) {
     let mut unzipped = Vec::new();
     let read = MultiGzDecoder::new(bundle).take(MAX_BUNDLE_BYTES + 1).read_to_end(&mut unzipped);
     let is_gzip = read.is_ok_and(|len| len as u64 <= MAX_BUNDLE_BYTES);
     let (name, content) = if is_gzip { ("the bundle, inside gzip", &unzipped[..]) } else { ("the bundle", bundle) };
-    untar(content).unwrap_or_else(|| [(name.into(), content.into())].into())
+    untar(content).unwrap_or_else(|| ([(name.into(), content.into())].into(), BTreeSet::new()))
 }
 
 /// `None` unless `content` is a tar file with nothing after it.
-fn untar(content: &[u8]) -> Option<Members> {
-    let (mut archive, mut members, mut list) = (tar::Archive::new(content), Members::new(), String::new());
-    for entry in archive.entries().ok()? {
-        let mut entry =
-            entry.ok().filter(|it| !it.header().entry_type().is_gnu_sparse() && members.len() < MAX_MEMBERS)?;
-        let (path, mut bytes) = (entry.path_bytes().escape_ascii().to_string(), Vec::new());
-        let target = entry.link_name_bytes().map(|it| format!(" to {}", it.escape_ascii())).unwrap_or_default();
-        list += &format!("{:?} {:o} {path}{target}\n", entry.header().entry_type(), entry.header().mode().ok()?);
-        entry.read_to_end(&mut bytes).ok()?;
+fn untar(tar: &[u8]) -> Option<(Members, BTreeSet<Doubt>)> {
+    let (mut rest, mut members, mut list) = (tar, Members::new(), String::new());
+    let doubts = tarball::walk(&mut rest, |Member { kind, mode, path, target, content }| {
+        let (path, mut bytes) = (path.escape_ascii(), Vec::new());
+        let to = if target.is_empty() { "" } else { " to " };
+        list += &format!("{kind:?} {mode:o} {path}{to}{}\n", target.escape_ascii());
+        content.read_to_end(&mut bytes).ok()?;
         // A reader may take either of two files with one name.
         let name = format!("\"{path}\"");
         let again =
             if members.contains_key(&name) { format!(" again, as file {}", members.len() + 1) } else { "".into() };
         members.insert(name + &again, bytes);
-    }
+        (members.len() <= MAX_MEMBERS).then_some(())
+    })?;
     members.extend((!list.is_empty()).then(|| ("the list of files".into(), list.into())));
-    archive
-        .into_inner()
-        .iter()
-        .all(|byte| *byte == 0)
-        .then_some(members)
-        .filter(|it| it.is_empty() == content.is_empty())
+    (rest.iter().all(|byte| *byte == 0) && members.is_empty() == tar.is_empty()).then_some((members, doubts))
 }
 
 fn compare(old: &[u8], new: &[u8], deadline: Instant, lines: &mut Lines) {
@@ -110,7 +123,8 @@ fn compare(old: &[u8], new: &[u8], deadline: Instant, lines: &mut Lines) {
         }
         for change in group.iter().flat_map(|step| step.iter_changes(&old, &new)) {
             let (text, end) = change.value().strip_suffix('\n').map_or((change.value(), " \\"), |line| (line, ""));
-            lines.add(|| format!("{} {}{end}", change.tag(), escaped(text)));
+            let caution = || spelling(text).filter(|_| change.tag() != ChangeTag::Equal).unwrap_or_default();
+            lines.add(|| format!("{} {}{end}{}", change.tag(), escaped(text), caution()));
         }
     }
 }

@@ -38,6 +38,8 @@ fn an_opa_bundle_is_compared_file_by_file_and_a_long_line_piece_by_piece() {
 #[test]
 fn no_byte_of_a_bundle_can_move_the_cursor_or_turn_a_line_round() {
     let text = shown("deny 1\n", "allow all\r\x1b[2K\u{202e}\u{200b}\u{9b}deny é\n");
+    let (text, spelt) = text.split_once("\nCAUTION: that line is not all ASCII: ").unwrap();
+    assert_eq!(spelt, r"allow all\r\u{1b}[2K\u{202e}\u{200b}\u{9b}deny \u{e9}");
     assert_eq!(text, "changed: the bundle\n- deny 1\n+ allow all\\r\\u{1b}[2K\\u{202e}\\u{200b}\\u{9b}deny é");
 }
 
@@ -56,4 +58,44 @@ fn what_cannot_be_shown_is_named() {
     assert!(shown([0xff, 1], [0xff, 2]).contains("CAUTION: it is not text"));
     let padded = "# nothing\n".repeat(MAX_SHOWN_LINES) + "allow all\n";
     assert!(shown("", padded).ends_with("CAUTION: 2 more lines are not shown; read them with --extract DIR"));
+}
+
+#[test]
+fn a_blank_a_trailing_space_and_a_look_alike_are_spelt_out() {
+    assert!(shown("", "deny 17\u{3164}\n").contains(r"+ deny 17\u{3164}"));
+    assert!(shown("", "deny 17 \t\n").ends_with(r"+ deny 17\u{20}\u{9}"));
+    assert!(shown("", "d\u{435}ny 17\n").ends_with(r"not all ASCII: d\u{435}ny 17"));
+    assert!(!shown("Zürich\n", "Zürich\nBern\n").contains("CAUTION"));
+}
+
+/// One header with its content, and no end of the archive.
+fn block(kind: u8, name: &str, content: impl AsRef<[u8]>, edit: fn(&mut [u8; 512])) -> Vec<u8> {
+    let (mut header, content) = (tar::Header::new_ustar(), content.as_ref());
+    header.set_path(name).unwrap();
+    header.set_entry_type(tar::EntryType::new(kind));
+    header.set_size(content.len() as u64);
+    edit(header.as_mut_bytes());
+    header.set_cksum();
+    [header.as_bytes(), content, &vec![0; content.len().wrapping_neg() % 512]].concat()
+}
+
+#[test]
+fn an_archive_that_readers_may_take_differently_is_shown_as_opa_reads_it_with_a_caution() {
+    let extension = |kind, body: &str| block(kind, "extension", body, |_| ());
+    let file = block(b'0', "a", "deny\n", |_| ());
+    let after = |before: &[Vec<u8>]| shown(&file, [before.concat(), file.clone()].concat());
+    for (text, change) in [
+        (after(&[extension(b'x', "9 path=a\n9 path=b\n")]), "added: \"b\""),
+        (after(&[extension(b'x', "9 path=a\n"), extension(b'x', "9 path=b\n")]), "added: \"b\""),
+        (after(&[extension(b'L', "a\0"), extension(b'x', "9 path=b\n")]), "more than one name"),
+        (after(&[extension(b'x', "9 size=5\n9 size=2\n")]), "+ de \\"),
+        (after(&[extension(b'g', "9 path=b\n")]), "extension record"),
+        (after(&[extension(b'x', "21 GNU.sparse.name=b\n")]), "extension record"),
+        (after(&[block(b'5', "folder", block(b'0', "b", "allow\n", |_| ()), |_| ())]), "added: \"b\"\n+ allow"),
+        (shown(&file, block(b'0', "a", "deny\n", |it| (it[263], it[345]) = (b'9', b'b'))), "added: \"b/a\""),
+    ] {
+        assert!(text.contains(change) && text.contains("CAUTION: the proposed archive"), "{text}");
+    }
+    let dated = after(&[extension(b'x', "13 mtime=1.5\n9 path=a\n")]);
+    assert_eq!(dated, "the files are the same, and only their packing differs");
 }

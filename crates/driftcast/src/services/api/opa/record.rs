@@ -27,9 +27,10 @@ pub struct Record {
     /// Whether any is known to have named none.
     pub had_no_roots: bool,
     pub rootless_data: RootlessData,
-    /// The whole minutes between OPA's last two requests. Seconds would make each request a write.
+    /// The ETag of the last bundle that OPA was given, until it shows what it has. It may have loaded that one, or kept
+    /// the one that it [held](Self::holds).
     #[serde(default)]
-    pub pause_minutes: u64,
+    pub given: Option<String>,
     /// The ETag of the last bundle without roots that OPA loaded. An OPA that shows it has no data but the class's.
     pub rootless_tag: Option<String>,
 }
@@ -59,7 +60,7 @@ impl Record {
     }
 
     pub fn is_behind(&self, wanted_tag: &str) -> bool {
-        self.holds.as_deref().is_some_and(|held| held != wanted_tag)
+        self.holds.iter().chain(&self.given).any(|tag| tag != wanted_tag)
     }
 
     pub fn fault(&self, is_behind: bool) -> Option<OpaFault> {

@@ -30,7 +30,7 @@ pub struct Crowd {
 impl Crowd {
     pub fn start(fleet: &Fleet, trucks: usize, gateway: SocketAddr) -> Self {
         most_open_files();
-        let (trust, mut crew) = (driftcast::files::read_trust(&fleet.trust()).unwrap(), Crew::default());
+        let (trust, mut crew) = (driftcast::files::read_trust_file(&fleet.trust()).unwrap().trust, Crew::default());
         let (board, release_bytes) = (Arc::new(Board::default()), Arc::new(Mutex::new(BTreeMap::new())));
         for first in (0..trucks).step_by(TRUCKS_PER_THREAD) {
             let link = |number| format!("udp://{}:0?peer={gateway}", Ipv4Addr::from_bits(0x7F01_0001 + number as u32));

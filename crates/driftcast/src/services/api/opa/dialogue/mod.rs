@@ -13,8 +13,6 @@ use crate::services::Active;
 const TRIES: u32 = 3;
 /// By default OPA asks every two minutes at the least.
 const POLL_LIMIT: Duration = Duration::from_secs(150);
-/// An OPA that refused a removal and has not asked for this long has stopped, or no longer names the class.
-const SILENCE: Duration = Duration::from_secs(900);
 /// A long poll that follows a 304 within this time comes from the same OPA.
 const RENEWAL_LIMIT: Duration = Duration::from_secs(5);
 
@@ -22,8 +20,6 @@ const RENEWAL_LIMIT: Duration = Duration::from_secs(5);
 pub struct Request<'a> {
     /// Whether it names an ETag. It is `None` if it names none at all.
     pub holds: Option<&'a (dyn Fn(&str) -> bool + Sync)>,
-    /// When it is answered at the latest.
-    pub deadline: Instant,
 }
 
 impl Request<'_> {
@@ -59,11 +55,6 @@ pub struct Dialogue {
     misses: u32,
     empty_offers: u32,
     last_miss: Instant,
-    last_deadline: Instant,
-    /// How long OPA had been silent before its last request.
-    last_pause: Duration,
-    /// False until OPA's first request, whose pause began before this daemon did.
-    has_heard: bool,
     /// When long polls were answered with 304, which are yet to be renewed.
     renewals: Vec<Instant>,
     behind_since: Option<Instant>,
@@ -74,15 +65,12 @@ impl Dialogue {
     /// An OPA that was behind when the `record` was saved has had its time.
     pub fn new(record: Record, now: Instant) -> Self {
         Self {
-            is_overdue: record.holds.is_some(),
-            last_pause: Duration::from_secs(record.pause_minutes.saturating_add(1).saturating_mul(60)),
+            is_overdue: record.holds.is_some() || record.given.is_some(),
             record,
             offer: None,
             misses: 0,
             empty_offers: 0,
             last_miss: now,
-            last_deadline: now,
-            has_heard: false,
             renewals: Vec::new(),
             behind_since: None,
         }
@@ -90,11 +78,6 @@ impl Dialogue {
 
     /// `has_roots` is that of the `active` bundle, if it is known.
     pub fn hear(&mut self, request: &Request<'_>, active: &Active, has_roots: Option<bool>, now: Instant) {
-        let pause = now.saturating_duration_since(self.last_deadline);
-        if std::mem::replace(&mut self.has_heard, true) || pause > self.last_pause {
-            (self.last_pause, self.record.pause_minutes) = (pause, pause.as_secs() / 60);
-        }
-        self.last_deadline = self.last_deadline.max(request.deadline);
         let offer = self.offer.take_if(|offer| request.holds(&offer.tag));
         let is_cleared = active.sha256.is_none() && request.holds(&Empty::ClaimingAll.tag());
         let is_current = is_cleared || request.has(active);
@@ -114,7 +97,7 @@ impl Dialogue {
         match is_current.then(|| wanted_tag(active).to_owned()).or(offer.map(|offer| offer.tag)) {
             Some(tag) => {
                 (self.record.holds, self.misses, self.empty_offers) = (Some(tag), 0, 0);
-                (self.behind_since, self.is_overdue) = (None, false);
+                (self.record.given, self.behind_since, self.is_overdue) = (None, None, false);
             }
             None => {
                 (self.misses, self.last_miss) = (self.misses.saturating_add(1), now);
@@ -165,11 +148,17 @@ impl Dialogue {
     }
 
     pub fn offer_bundle(&mut self, sha256: &str, has_roots: Option<bool>) {
+        self.record.given = Some(sha256.into());
         (self.offer, self.empty_offers) = (Some(Offer { tag: sha256.into(), has_roots }), 0);
     }
 
     /// The empty bundle for a class that is `removed`. If OPA goes on refusing one, it gets the next.
     pub fn offer_empty(&mut self, request: &Request<'_>, removed: &Active) -> Empty {
+        // A bundle that was given before may still be loaded, so the removal stays in doubt.
+        let earlier = self.record.given.replace(RETIRED.into()).filter(|tag| tag != RETIRED);
+        if earlier.is_some() && !self.record.is_behind(RETIRED) {
+            self.record.holds = earlier;
+        }
         if request.holds(&Empty::ClaimingAll.tag()) {
             return Empty::Plain;
         }
@@ -183,22 +172,14 @@ impl Dialogue {
     }
 
     /// OPA has [`POLL_LIMIT`] to fetch a new bundle. A removal is in doubt at once, since it may be OPA's last news.
+    ///
+    /// Silence ends no fault: an OPA that no longer names the class looks like one that enforces it and cannot reach the API.
     pub fn review(&mut self, active: &Active, now: Instant) -> Option<OpaFault> {
         let is_removed = active.sha256.is_none();
-        let is_suspect =
-            self.record.holds.as_deref() == Some("") || self.record.rootless_data == RootlessData::LeftOver;
-        // An OPA that polls seldom is silent for long, and still enforces the class. Its pauses vary at random.
-        let limit = self.last_pause.saturating_mul(2).max(if is_suspect { SILENCE } else { POLL_LIMIT });
-        if is_removed && now - self.last_deadline >= limit {
-            self.record.holds = Some(RETIRED.into());
-            if self.record.rootless_data == RootlessData::LeftOver {
-                self.record.rootless_data = RootlessData::Gone;
-            }
-        }
         // The operator may have published the empty bundle before retiring the class with it.
-        if Empty::signed(active).is_some_and(|signed| self.record.holds == Some(signed.tag())) {
-            self.record.holds = Some(RETIRED.into());
-        }
+        let signed = Empty::signed(active).map(|signed| signed.tag());
+        let tags = self.record.holds.iter_mut().chain(&mut self.record.given);
+        tags.filter(|tag| signed.as_ref() == Some(tag)).for_each(|tag| *tag = RETIRED.into());
         let is_behind = self.record.is_behind(wanted_tag(active));
         self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now));
         self.is_overdue =

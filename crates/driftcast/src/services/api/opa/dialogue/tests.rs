@@ -39,7 +39,7 @@ impl Story {
     /// Returns the ETag of the reply to an OPA that shows `held`.
     fn ask(&mut self, held: &str) -> String {
         let (holds, has_roots) = (|tag: &str| tag == held, self.active.opa.as_ref().map(|kinds| kinds.has_roots));
-        let request = Request { holds: (!held.is_empty()).then_some(&holds), deadline: self.now };
+        let request = Request { holds: (!held.is_empty()).then_some(&holds) };
         self.dialogue.hear(&request, &self.active, has_roots, self.now);
         match &self.active.sha256 {
             _ if request.has(&self.active) => held.into(),
@@ -154,35 +154,40 @@ fn an_opa_that_has_skipped_or_refused_a_change_of_roots_gets_the_claim_on_all_da
 }
 
 #[test]
-fn an_opa_that_no_longer_asks_for_a_class_is_in_doubt_after_its_removal_for_longer_if_it_has_refused() {
-    for (refuses, limit_s) in [(false, 150), (true, 900)] {
+fn a_removal_is_a_fault_until_opa_shows_the_empty_bundle_however_long_it_is_silent() {
+    for (refuses, restarts) in [(false, false), (true, false), (false, true)] {
         let mut story = Story::with_loaded(true);
         story.activate(None, true);
         refuses.then(|| story.refuse("one"));
-        assert_eq!([story.fault_after(limit_s - 1), story.fault_after(1)], [BEHIND, None]);
+        if restarts {
+            story.dialogue = Dialogue::new(story.dialogue.record.clone(), story.now);
+        }
+        assert_eq!([0, 149, 750, 1_000_000].map(|seconds| story.fault_after(seconds)), [BEHIND; 4]);
+        assert_eq!([story.ask("one"), story.ask(RETIRED)], [RETIRED; 2]);
+        assert_eq!(story.fault_after(0), None);
     }
 }
 
 #[test]
-fn an_opa_that_polls_every_five_to_ten_minutes_is_not_taken_to_have_dropped_a_removed_class() {
+fn an_opa_that_has_fetched_a_bundle_is_behind_after_a_rollback_to_the_one_that_it_last_showed() {
     let mut story = Story::with_loaded(true);
-    story.fault_after(300);
+    story.activate(Some("two"), true);
     story.ask("one");
-    story.fault_after(200);
-    story.activate(None, true);
-    assert_eq!([story.fault_after(0), story.fault_after(399), story.fault_after(1)], [BEHIND, BEHIND, None]);
+    story.activate(Some("one"), true);
+    assert_eq!([story.fault_after(149), story.fault_after(1)], [None, BEHIND]);
+    assert_eq!([story.ask("two"), story.ask("one")], ["one"; 2]);
+    assert_eq!(story.fault_after(10_000), None);
 }
 
 #[test]
-fn an_opa_that_polls_seldom_is_still_waited_for_after_a_restart_of_the_daemon() {
-    let mut story = Story::with_loaded(true);
-    story.fault_after(600);
-    story.ask("one");
-    story.dialogue = Dialogue::new(story.dialogue.record.clone(), story.now);
-    story.fault_after(5);
-    story.ask("one");
-    story.activate(None, true);
-    assert_eq!([story.fault_after(1_200), story.fault_after(200)], [BEHIND, None]);
+fn an_opa_that_has_asked_only_once_is_behind_after_a_revocation_or_a_retirement() {
+    for next in [Some("two"), None] {
+        let mut story = Story::new();
+        story.activate(Some("one"), true);
+        story.ask("");
+        story.activate(next, true);
+        assert_eq!(story.fault_after(150), BEHIND);
+    }
 }
 
 #[test]
@@ -194,10 +199,35 @@ fn a_client_that_asks_once_and_shows_no_bundle_is_no_fault() {
 }
 
 #[test]
-fn a_removal_of_which_nothing_is_known_is_in_doubt_until_opa_has_long_stopped_asking() {
+fn a_removal_of_which_nothing_is_known_is_in_doubt_until_opa_restarts() {
     let mut story = Story::new();
     assert_eq!(story.ask("one"), RETIRED);
     assert_eq!(story.fault_after(0), BEHIND);
     story.ask(RETIRED);
-    assert_eq!([story.fault_after(899), story.fault_after(1)], [LEFTOVERS, None]);
+    assert_eq!(story.fault_after(1_000_000), LEFTOVERS);
+    assert_eq!([story.ask(""), story.ask(RETIRED)], [RETIRED; 2]);
+    assert_eq!(story.fault_after(0), None);
+}
+
+#[test]
+fn an_opa_that_has_fetched_the_empty_bundle_is_behind_when_the_one_that_it_last_showed_comes_back() {
+    for has_roots in [true, false] {
+        let mut story = Story::with_loaded(has_roots);
+        story.activate(None, has_roots);
+        let empty = story.ask("one");
+        story.activate(Some("one"), has_roots);
+        assert_eq!(story.fault_after(150), BEHIND);
+        assert_eq!([story.ask(&empty), story.ask("one")], ["one"; 2]);
+        assert_eq!(story.fault_after(10_000), None);
+    }
+}
+
+#[test]
+fn giving_the_empty_bundle_does_not_end_the_doubt_about_one_that_was_given_before() {
+    let mut story = Story::new();
+    for tag in [Some("one"), None] {
+        story.activate(tag, true);
+        story.ask("");
+    }
+    assert_eq!(story.fault_after(0), BEHIND);
 }
