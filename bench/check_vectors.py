@@ -244,7 +244,7 @@ def check_heartbeat(statement: Statement, root: Root, release: Release) -> None:
     require(counter >> 40 == root.epoch and time > root.issued, "heartbeat")
     listings = body.items(lambda: (body.take(4), counter - body.signed(), body.take(8)))
     require(listings == [(release.class_id, release.version, h(BUNDLE, 8))], "listings")
-    body.end()
+    require(body.fields() == {4: bytes([1, 1])}, "the listed release is itself urgent")
 
 
 def check_symbol(frame: Reader, payload: Payload) -> None:

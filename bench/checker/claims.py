@@ -10,7 +10,7 @@ from typing import Any
 from .air import BUDGET_BYTES, STAMP_BITS
 from .clock import DAY_S
 from .doubts import Doubts
-from .knowledge import FOLLOW_S, Knowledge, is_urgent
+from .knowledge import FOLLOW_S, Knowledge, is_halt_apart, is_urgent
 from .office import (
     IN_DOUBT,
     MAY_LACK,
@@ -19,6 +19,7 @@ from .office import (
     NO_STORE,
     OVERTAKEN,
     RESTORED,
+    SET_BACK,
     UNDECIDED,
     UNREVIEWED,
 )
@@ -157,6 +158,12 @@ def never_backward(history: History) -> Faults:
     def higher(a: Event, b: Event) -> Event:
         return a if min(history.versions(a)) >= min(history.versions(b)) else b
 
+    def is_below(read: Event, other: Event) -> bool:
+        """A revocation that a rotation signs again has a higher version than its successors had, and a lower decision."""
+        own, others = ([one["decision"] for one in history.bundles[it["cls"], it["sha"]]] for it in (read, other))
+        is_earlier = max(own, default=math.inf) < min(others, default=0)
+        return is_earlier or max(history.versions(read)) < min(history.versions(other))
+
     def has_drawn_out(first: Event, second: Event) -> bool:
         """Whether a device that was in a stage by its draw alone has lost both disks, and now runs that stage's general release."""
         stages = (history.orders.staged.get((second["cls"], version)) for version in history.versions(second))
@@ -173,7 +180,7 @@ def never_backward(history: History) -> Faults:
             highest = list(accumulate(earlier, higher))
             for read in (read for read in reads if read["via"] in vias):
                 count = bisect_left(ends, read["t0"])
-                is_older = count and max(history.versions(read)) < min(history.versions(highest[count - 1]))
+                is_older = count and is_below(read, highest[count - 1])
                 if is_older and not any(excuse(highest[count - 1], read) for excuse in (history.may_take_replay, has_drawn_out)):
                     yield ("an older version after a newer one", (highest[count - 1], read))
 
@@ -525,6 +532,11 @@ def publications_stand(history: History) -> Faults:
                 if original["t0"] < revoked["t1"] and original["version"] != shown["version"]:
                     yield original | {"node": revoked["node"], "flags": ["--urgent"], "t0": end, "t1": end}
 
+    def halts_apart(shown: Event) -> Iterator[Event]:
+        """An urgent halt without the bucket gives the staged version that it ends as its urgent version."""
+        heirs = {one["version"] for one in history.of["signed"] if (one["cls"], one["urgent"]) == (shown["cls"], shown["version"])}
+        return (one for one in history.knowledge.publishes[shown["cls"]] if is_halt_apart(one) and one["version"] in heirs)
+
     def is_unsent_repeat(shown: Event) -> bool:
         """Whether `revoke` signed this version, and a release that includes it replaced it before it was sent."""
         is_revoked = any(one["epoch"] == shown["version"] >> 40 for one in history.of["keys-revoked"])
@@ -541,6 +553,7 @@ def publications_stand(history: History) -> Faults:
         apart += [
             one for shown in named for one in history.acked if (one["cls"], one["version"]) == (shown["cls"], shown["version"])
         ]
+        apart += [halt for shown in named for halt in halts_apart(shown) if halt["t0"] < publish["t1"]]
         if named and not apart and UNREVIEWED in publish["error"]:
             # A command that was killed after its commit tells nobody its version, and a rebuild may then lose its line.
             apart = [
@@ -561,6 +574,7 @@ def publications_stand(history: History) -> Faults:
             UNREVIEWED: ((bool(repeated) or any(map(is_unsent_repeat, named))) and history.doubts.must_refuse(publish))
             or (not is_urgent(publish) and any(is_unreviewed(one, publish) for one in apart + forgotten)),
             RESTORED: is_doubted and history.doubts.may_be_restored(publish),
+            SET_BACK: is_doubted and history.doubts.may_be_set_back(publish),
             MISSED_EPOCH: is_doubted and history.doubts.may_have_missed_epoch(publish),
             UNDECIDED: is_doubted and history.doubts.may_be_undecided(publish),
             IN_DOUBT: "begun_by" in publish,

@@ -13,18 +13,19 @@ from .office import (
     MISSED_EPOCH,
     OVERTAKEN,
     RESTORED,
+    SET_BACK,
     UNDECIDED,
     UNREVIEWED,
 )
-from .orders import EVERYONE, STAGED_STEP
-from .record import AIR, BUCKET, CACHE, ISSUER, STANDBY, WITNESS, Event
+from .orders import EVERYONE
+from .record import AIR, BUCKET, CACHE, ISSUER, STAGED_STEP, STANDBY, WITNESS, Event
 
 NOBODYS, SOMEBODYS = "0" * 64, "1" * 64
 REFUSALS = (f"{UNREVIEWED} {{}}", f"{OVERTAKEN} committed first, as version {{}}")
 READINGS = ("read", "counters", "budget", "stored", "held", "member")
 
 
-def after_the_end(history: History) -> Callable[[int, Event], Event]:
+def after_the_end(history: History) -> Callable[[float, Event], Event]:
     last = max(events[-1]["t1"] for events in history.of.values() if events)
     return lambda second, event: event | {"t0": last + second, "t1": last + second + 0.1}
 
@@ -78,6 +79,19 @@ def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     ]
     rival = at(2, accepted | {"flags": ["--without-store"], "sha": SOMEBODYS, "node": STANDBY})
     yield (claims.conflicts_are_loud, "on a conflict", [*apart, urgent | {"node": ISSUER}, rival, merged])
+    # A halt without the bucket beats a promotion despite an older revocation, and loses to one since the rollout began.
+    top = accepted["version"]
+    staging = at(2, accepted | {"node": STANDBY, "flags": [], "verb": "publish", "offers": SOMEBODYS, "sha": "2" * 64, "version": top + 200})
+    halt = at(4, staging | {"flags": ["--urgent", "--without-store"], "verb": "rollback", "offers": None, "version": top + 400})
+    revocation = urgent | {"node": ISSUER, "version": top + 100}
+    promotion = at(5, staging | {"node": ISSUER, "verb": "promote", "offers": None, "sha": SOMEBODYS, "version": top + 500})
+    unsigned = at(0.2, staging | {"node": ISSUER, "offers": NOBODYS, "code": 1, "error": UNREVIEWED, "version": None})
+    beaten = [revocation, halt, promotion]
+    for story in (beaten, [unsigned, *beaten], [at(3, revocation | {"version": top + 300}), halt]):
+        won = {key: story[-1][key] for key in ("sha", "version")}
+        outage = [cut | {"t0": last + 2.5, "t1": last + 6} for cut in apart]
+        orders = [one | {"begun_by": None} for one in (staging, *story)]
+        yield claims.merges_keep_urgent, "did not know", [*outage, *orders, release | won, at(7, merged | won)]
     yield claims.conflicts_are_loud, "done what it asks", [newest | {"code": 1}]
     yield (claims.conflicts_are_loud, "still in doubt", [newest | {"kind": "prepared", "is_doubted": True}])
     in_conflict = at(3, newest | {"kind": "prepared", "is_doubted": True, "version": accepted["version"], "losers": [1]})
@@ -159,7 +173,7 @@ def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     yield claims.publications_stand, "refused", [first, review, at(3, unreviewed)]
     reviews = [review | {"node": node} for node in ISSUERS]
     reviews += [at(3, review), at(4, damage | {"node": review["node"], "cls": None})]
-    for cause in (RESTORED, f"{MISSED_EPOCH} 1 ended", UNDECIDED):
+    for cause in (RESTORED, SET_BACK, f"{MISSED_EPOCH} 1 ended", UNDECIDED):
         yield (claims.publications_stand, "refused", [*reviews, at(5, refused | {"error": f"{cause}, {MAY_LACK}"})])
     no_floor = at(1, {"kind": "floor-replaced", "node": accepted["node"]})
     # The refusal names what `revoke` signed, which the issuer either cannot have forgotten or has reviewed.
@@ -186,7 +200,7 @@ def remote_lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     yield remote_claims.mirrors_stay_whole, "went back", [head | later | {"versions": {}}]
     ahead = head | later | {"epoch": 90, "versions": dict.fromkeys(lower, (90 << 40) + 1)}
 
-    def at(second: int, event: Event) -> Event:
+    def at(second: float, event: Event) -> Event:
         return event | {name: time + second for name, time in later.items()}
 
     drop, root_back = at(1, head | {"epoch": 89}), {"kind": "root-back", "version": 90 << 40}

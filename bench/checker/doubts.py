@@ -14,6 +14,7 @@ class Doubts:
         self.floors = [one for one in of["floor-replaced"] if one["node"] in (ISSUER, STANDBY)]
         # A sound floor makes up for any damage to the data, so that is no cause.
         self.mishaps = self.floors + [one for one in of["forgot"] if one["node"] == BUCKET]
+        self.data_losses = of["data-changed"]
         self.stored = [one for one in self.publishes if one["code"] == 0 and "--without-store" not in one["flags"]]
 
     def since_mishaps(self, publish: Event) -> list[Event]:
@@ -33,6 +34,15 @@ class Doubts:
 
     def may_be_restored(self, publish: Event) -> bool:
         return self.has_had_mishap(publish) and not self.since_mishaps(publish)
+
+    def may_be_set_back(self, publish: Event) -> bool:
+        """Whether its machine lost data after a revocation of its class, and the class has not been published since."""
+        revoked = min((one["t0"] for one in self.publishes if one["cls"] == publish["cls"] and is_urgent(one)), default=math.inf)
+        # A revocation of keys signs each class again as urgent.
+        revoked = min([revoked, *(one["t0"] for one in self.revocations)])
+        last = max((one["t0"] for one in self.stored if one["cls"] == publish["cls"] and one["t1"] < publish["t0"]), default=0)
+        losses = (one for one in self.data_losses if one["node"] == publish["node"] and one["t0"] < publish["t1"])
+        return any(max(revoked, last) < one["t1"] for one in losses)
 
     def may_have_missed_epoch(self, publish: Event) -> bool:
         latest = max((one["version"] >> 40 for one in self.since_mishaps(publish)), default=0)

@@ -18,6 +18,8 @@ from .record import ISSUER, STANDBY, Recorder
 PATIENCE_S = 120
 # `device status --max-age` exits with this if a class is not fresh.
 STALE = 2
+# The exit status and the words for a release that has not left its machine.
+ONLY_HERE, SAVED = (3, "is saved on this machine")
 
 
 @dataclass
@@ -114,9 +116,10 @@ class Machine:
                 out, error = command.communicate()
             self.commands.discard(command)
         is_stale = command.returncode == STALE and "--max-age" in arguments and bool(out)
-        if not (command.returncode in (0, 1, -signal.SIGKILL) or is_stale) or "panicked" in error:
+        is_only_here = command.returncode == ONLY_HERE and "--without-store" in arguments and SAVED in error
+        if not (command.returncode in (0, 1, -signal.SIGKILL) or is_stale or is_only_here) or "panicked" in error:
             self.record.add("trouble", node=self.name, what=f"{arguments} ended with {command.returncode}: {error}")
-        return subprocess.CompletedProcess(arguments, command.returncode, out, error)
+        return subprocess.CompletedProcess(command.args, command.returncode, out, error)
 
     def must(self, *arguments: str | Path) -> str:
         done = self.run(*arguments)

@@ -14,14 +14,15 @@ from typing import Any
 
 from .air import STAMP_BITS
 from .bucket import STATE, Gate
-from .machine import Machine, Site
+from .machine import ONLY_HERE, SAVED, Machine, Site
 from .record import STANDBY, Event
 
 # From the refusals that a sound issuer may give.
 IN_DOUBT, OVERTAKEN, NO_STORE, NO_KEY = ("--unheard", "began later", "is unavailable", "no intact key")
 UNREVIEWED, MAY_LACK = ("could undo the urgent version", "so the fleet may have a revocation")
-# The three causes of that last one.
+# The four causes of that last one.
 RESTORED, MISSED_EPOCH, UNDECIDED = ("rebuilt, restored or copied", "has no record of how epoch", "keys were revoked since")
+SET_BACK = "lost its latest releases"
 
 
 @dataclass(frozen=True)
@@ -133,13 +134,17 @@ class Office(Machine):
             began = time.time()
             done = self.run("issuer", verb, self.data, cls, *arguments, "--json", *flags, variables=variables)
         # A release that no neighbour took in time is said to be saved, so it is held to every promise of an acknowledged one.
-        is_unsent = done.returncode == 1 and "is saved on this machine" in done.stderr
-        done.returncode = 0 if is_unsent else done.returncode
+        # An earlier build exits with 1 for it, or with 0 if it has no daemon.
+        is_earlier = done.args[0] == self.site.earlier
+        is_saved = done.returncode == (1 if is_earlier else ONLY_HERE) and SAVED in done.stderr
+        is_warned = done.returncode == (0 if is_earlier or "--without-store" not in flags else ONLY_HERE) and "nothing sends it" in done.stderr
+        is_unsent = is_saved and not (is_warned and done.returncode == ONLY_HERE)
+        done.returncode = 0 if is_saved else done.returncode
         reply = json.loads(done.stdout) if done.returncode == 0 else {}
         sent = {"t0": began, "t1": time.time(), "cls": cls, "flags": flags}
         error = done.stderr[-1000:] if done.returncode else ""
         answer = {"version": reply.get("version"), "replied_sha": reply.get("sha256"), "error": error}
-        delivery = {"is_unsent": is_unsent, "is_warned": "nothing sends it" in done.stderr}
+        delivery = {"is_unsent": is_unsent, "is_warned": is_warned}
         return sent | answer | delivery | {"code": done.returncode, "node": self.name}, reply
 
     def note(self, publish: Event) -> None:

@@ -7,11 +7,10 @@ from collections import defaultdict
 from collections.abc import Iterable
 
 from .knowledge import Knowledge
-from .record import ISSUER, STANDBY, Event, group
+from .record import ISSUER, STAGED_STEP, STANDBY, Event, group
 
 # Shares are in hundredths of a percent.
 EVERYONE = 10_000
-STAGED_STEP = 64
 STAGE, PROMOTE, ROLLBACK = "publish", "promote", "rollback"
 # From the refusals of an order that does not fit its class. After the second kind, the operator must publish a bundle.
 MISFITS = ("no staged or scheduled release", "only widens", "given this bundle already", "scheduled release has come")

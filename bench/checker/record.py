@@ -16,6 +16,8 @@ WITNESS = "depot"
 AIR, BUCKET = "air", "bucket"
 # Where else than on the air a device shows that it has verified a release.
 CACHE = "cache"
+# How far a staged version is above that of its statement.
+STAGED_STEP = 64
 
 
 class Recorder:

@@ -15,8 +15,8 @@ from .claims import (
     issue_spans,
 )
 from .device import MAX_AGE_S
-from .orders import EVERYONE, PROMOTE, STAGED_STEP, includes
-from .record import BUCKET, Event, group
+from .orders import EVERYONE, PROMOTE, includes
+from .record import BUCKET, STAGED_STEP, Event, group
 
 # Two heartbeats after an issuer's clock is set right, a sound device has given up its fast dates.
 MISDATED_S = 150

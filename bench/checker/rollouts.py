@@ -13,8 +13,8 @@ from .drills import OfficeFaults
 from .faults import DeviceFaults, Fault
 from .office import ROLLED
 from .operators import GROUPS, Operator
-from .orders import EVERYONE, PROMOTE, STAGE, STAGED_STEP, due_release
-from .record import Event
+from .orders import EVERYONE, PROMOTE, STAGE, due_release
+from .record import STAGED_STEP, Event
 from .remote import BUDGETS, LISTENERS, READERS, WRITERS, RemoteRun
 from .run import CONTACT_S, UNHURT, Run
 

@@ -4,8 +4,7 @@ import time
 
 from check_vectors import RELEASE, Reader, h, uint
 
-from .orders import STAGED_STEP
-from .record import AIR, Event, Recorder
+from .record import AIR, STAGED_STEP, Event, Recorder
 
 HEAD, PIECE = 3, 4
 NONCE_BYTES, SIGNED_AT = 4, 70

@@ -12,7 +12,7 @@ BUDGET = 1_000_000
 private_mounts()
 tmpfs("disk", "8m")
 fleet()
-publish("rev", os.urandom(BUDGET), "--urgent")
+publish("rev", os.urandom(int(os.environ.get("RELEASE_BYTES", BUDGET))), "--urgent")
 must("issuer export iss parcel")
 must("device init disk/gw --trust trust.json")
 must("device import disk/gw parcel")

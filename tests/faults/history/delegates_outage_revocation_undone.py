@@ -17,7 +17,7 @@ keys = " ".join(f"--key {key}" for key in (glob.glob("A/keys/release-*.key") if 
 doors = {name: Door(name) for name in ("D", "runner")}
 for name in doors:
     must(f"issuer join {name} --state s3://fleet/i --trust trust.json {keys}")
-publish("runner", rules())
+publish("runner", rules(), "" if CONTROL else "--urgent")
 start(f"issuer run A {link(7001, 7000)}")
 start(f"issuer run D {link(7002, 7000)}")
 device("gateway", 7000, 7001, 7002)

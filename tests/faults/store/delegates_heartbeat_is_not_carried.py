@@ -18,7 +18,7 @@ shutil.copy("iss/trust.json", ".")
 must("issuer join office --trust trust.json --key maps.key")
 publish("rev", "DENY 17")
 open("in", "w").write("map 1")
-must("issuer publish office maps in")
+must("issuer publish office maps in --urgent")
 must("issuer export office maps.parcel")
 for name in "t", "carrier":
     must(f"device init {name} --trust trust.json")

@@ -16,7 +16,7 @@ must(f"issuer rotate A --key root.key --delegate {must('issuer keygen maps.key')
 publish("A", "revocations", "deny 1")
 shutil.copy("A/trust.json", "trust.json")
 must("issuer join M --trust trust.json --key maps.key")
-publish("M", "maps", "the delegate's")
+publish("M", "maps", "the delegate's", "--urgent")
 for name in ("gateway", "truck"):
     must(f"device init {name} --trust trust.json")
 gateway = start("device run gateway --trust trust.json " + link(7002))

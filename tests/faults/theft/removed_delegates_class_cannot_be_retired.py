@@ -7,7 +7,7 @@ from rigs.offices import CONTROL, done, last, must, publish, run
 must("issuer init A --stamp-bits 8")
 delegate = must("issuer keygen maps.key").stdout.strip()
 must(f"issuer rotate A --delegate {delegate}=maps"), must("issuer join T --trust A/trust.json --key maps.key")
-publish("T", "maps", "the thief's"), must("issuer export T loot")
+publish("T", "maps", "the thief's", "--urgent"), must("issuer export T loot")
 must("device init gateway --trust A/trust.json"), must("device import gateway loot")
 revoke = run("issuer revoke A --overrule" + f" --remove {delegate}" * (not CONTROL))
 retire = run("issuer retire A maps --urgent")

@@ -8,7 +8,7 @@ from rigs.offices import CONTROL, done, key, last, link, must, need, publish, ru
 
 must("issuer init A --stamp-bits 8")
 must(f"issuer rotate A --delegate {must('issuer keygen maps.key').stdout.strip()}=maps")
-must("issuer join M --trust A/trust.json --key maps.key"), publish("M", "maps", "map 1")
+must("issuer join M --trust A/trust.json --key maps.key"), publish("M", "maps", "map 1", "--urgent")
 must(f"issuer join T --trust A/trust.json --key {key('A', 'release')}"), must("issuer resume T")
 need("the keys have changed" in run("issuer revoke A").stderr, "revoke did not name the delegated class")
 start(f"issuer run A {link(7001, 7002)}"), start(f"issuer run M {link(7002)}")

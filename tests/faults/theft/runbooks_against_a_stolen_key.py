@@ -19,7 +19,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 SELF = os.path.abspath(__file__)
-from rigs.bucket import BIN, CONTROL, Door, active, done, last, link, must, need, procs, run, start, stop, until, write
+from rigs.bucket import BIN, CONTROL, Door, active, done, has_worked, last, link, must, need, procs, run, start, stop, until, write
 
 ALONE = ["stolen", "overrule", "rotate", "holders", "restore", "restore-unheard", "rebuild", "rebuild-keys", "rebuild-revoke"]
 SHARED = ["stolen", "overrule", "rotate", "holders", "outage", "bucket-lost", "runner"]
@@ -62,7 +62,7 @@ def step(line):
 def publish(cls, flags="", at="A", how=step):
     text = f"operator {cls} {time.time()}\n".encode()
     r = how(f"issuer publish {at} {cls} {write(text)} --json {flags}")
-    if not r.returncode:
+    if has_worked(r):
         want[cls] = text
     return r
 
@@ -98,7 +98,7 @@ KEY = "--key a.key --key b.key" if book == "holders" else "--key root.key"
 if DELEGATE:
     must(f"issuer rotate A {KEY} --delegate {must('issuer keygen maps.key').stdout.strip()}=maps")
     must("issuer join M --trust A/trust.json --key maps.key")
-    publish("maps", at="M", how=must)
+    publish("maps", "--urgent", at="M", how=must)
     start(f"issuer run M {link(7003, 7002)}")
 OWN = ["rev", "permits"]
 good = {cls: json.loads(publish(cls, how=must).stdout) for cls in OWN}
@@ -198,7 +198,9 @@ if book == "runner":
     do("issuer revoke A --dry-run")
     r = revoke(f"--overrule --trust permits={name_of(good['permits'])}")
     if r.returncode:
-        step(f"issuer rollback A rev {name_of(good['rev'])} --urgent")
+        rollback = f"issuer rollback A rev {name_of(good['rev'])} --urgent"
+        # Every urgent version after the last good one is the thief's.
+        step(" ".join([rollback, *re.findall(r"--undo [\d,]+", do(f"{rollback} --dry-run").stderr)]))
         r.stderr = r.stderr.replace("rev", "")
     settle(r)
 else:
