@@ -68,6 +68,25 @@ proposer. Versions do: one is fixed when it is proposed, and an approver refuses
 A proposal carries payloads and not bundles, so approvers check the very bytes that devices get, and two versions share a checkpoint. A change
 to a list of 1 MB made a file of 619 kB, and to one of 99 MB a file of 59 MB, which `approve` read in 539 MB of memory.
 
+## Files that several people change
+
+Every change starts from the file as it is then, under a lock. That lock does not reach another machine, so a signer can also put back
+its part of the signature, which is public. Putting back signs nothing, and needs the same commitments.
+
+| After signing, a command that waited | Cost |
+|---|---|
+| ends at once | In a synced folder, a threshold of three loses a part whenever two commands sign together. |
+| waits until it sees the file approved | By mail, the file does not come back, and the command never ends. |
+| **watches until the file is approved or 20 s still, and keeps the part in the diary** | Chosen. By mail, the command ends 20 s later. After that, a lost part costs one more command, and no new round. |
+
+| The lock is on | Cost |
+|---|---|
+| the file itself | Each write replaces the file, a new file has no lock, and any reader can take it. |
+| its folder | Tried first. One paused command, or any reader, stopped work on every file there. |
+| **an empty file beside it, which only the folder's writers can open** | Chosen. A paused command holds up its own file alone. A killed one leaves the empty file, which the next command takes over and removes. |
+
+An issuer's own `next-root` stays under the lock of its directory, which `issuer rotate` takes too.
+
 ## What went wrong
 
 - `issuer status` failed for a panel's class after any rotation, since it took every own release of an earlier epoch for lapsed. The library's tests

@@ -13,7 +13,7 @@ Such a *stand-in* was told from a new card by the mount table, and tied to a fil
 
 Each of the floor's files ends in its own inode, or in the word that it is *makeshift*: a daemon began it on what may be a bare mount point. A file that
 replaces another inherits that word, and only `device init` and `device adopt` remove it. A copy gives minimums until a fresh statement
-has come. A makeshift floor does so at every start. The mount table is no longer read.
+has come. A makeshift floor does so at every start. A floor in [the top directory of a file system](bugs/new-floor-card-loses-bundles-at-each-start.md) is never makeshift.
 
 The two differ because a copy is wrong once, while a makeshift floor can be covered and passed again at any time. Believing it after one
 fresh statement would reopen `floor_on_bare_mount_point_is_believed --late`.
@@ -132,7 +132,7 @@ Four pairs of runs are left that no design can tell apart.
 ## The cost
 
 - A truck whose card is dead, or that never ran `init` although its floor's directory was made for it, has no policy after each start until a heartbeat comes, or until
-  `init` or `adopt` is run. A new card needs `init`.
+  `init` or `adopt` is run.
 - An image that is built from files needs `adopt --image`, and a migration needs `adopt`. Otherwise each truck waits once.
 - A copy of an old floor beside sound data withdraws the bundles until a heartbeat, where it used to be raised to them. Believing data that is newer than the
   copy was dropped unbuilt: two backups of different ages look the same. So was a third copy of the floor in the data, which a snapshot of the data would defeat.

@@ -57,5 +57,5 @@ shortens a pause. The script rested on that race of about 100 ms, so a wire with
 
 ## What is left
 
-- A hostile gateway that passes heartbeats on and withholds releases keeps its trucks. They do show that they are behind.
+- A gateway that passed heartbeats on and withheld releases kept its trucks, until they [judged by delivery](judging-a-gateway.md).
 - Behind a balancer's one address, a truck cannot ask for another gateway while its own answers.

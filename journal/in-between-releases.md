@@ -52,8 +52,6 @@ The core grew by 24 lines, so the aim of less code was missed again. The records
 
 ## What is left
 
-- **A holder that never had the revocation's own release** cannot offer it. A parcel brings it, and so does a wire if over 30 KB follow it. A fast
-  radio does not. To fetch it afterwards, a device would have to accept a statement below its active version, as it does a donor's, and an advert
-  would have to ask for that.
+- **A holder that never had the revocation's own release** now [asks for it](shortcuts-across-rotations.md), but not on a radio.
 - **The rival and the displaced release** are evidence for the issuer, and are never fetched. The lost release is the floor's own. None of the three
   competes for a place, so they would gain nothing from the set.

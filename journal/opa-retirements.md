@@ -77,9 +77,11 @@ A model that wrote none of the above tried both cases, and compared the ported s
   device the same requests and wants the data kept. A device could avoid the case by serving the claim on all data between the two bundles. That was not
   built, because OPA would have no policy for a poll, or for good if it refused the second bundle. The other ports are as strict.
 - **The second case stands.** A device that remembered an acceptance could spare one OPA, but a second OPA that persists its bundles sends the same request.
+  Counting the starts of OPA that fetched the class against the acceptances would spare only an OPA that never restarted while the class lived, so that was not built.
+  `retired_class_wipes_a_restarted_opa` and `second_persisting_opa_keeps_retired_data` are the two runs.
 - **There is a third.** After a retirement, an OPA that no longer names the class looks like one that has yet to ask. Silence was believed after 150 s, so
-  `--max-age` passed while an OPA that polls every five minutes enforced the retired class. The limit is now at least twice OPA's last pause. The device saves
-  that pause in whole minutes, so it holds after a restart of the daemon too.
+  `--max-age` passed while an OPA that polls every five minutes enforced the retired class. A limit of twice OPA's last pause
+  still missed an OPA that is out of reach, so now [silence ends no fault](bugs/opa-out-of-reach-keeps-a-retired-class.md).
 - **A release's word for its roots is not enough.** A thief could state roots for a bundle without them, whose data would then outlast `revoke` with no
   alarm. So the device reads each bundle once when OPA first asks for it. That was found by reading, and its cost in time was not measured.
 - **The manual's way to gain roots failed for signed bundles.** A signed empty bundle without roots claims all data for as long as OPA asks for it, so OPA refused the new class

@@ -41,14 +41,15 @@ publication, which carries the root and does wait. A wait before it would keep t
 | Option | What users get |
 |---|---|
 | fail, and name `export` | every use on a laptop or a runner fails, so the failure tells nothing, and `publish && export` never exports |
-| succeed at once, with a warning that names `export` (chosen) | the runbook's next step, which they had to take before too |
+| succeed at once, with a warning that names `export` (chosen at first) | a runner that is discarded [loses the revocation](bugs/outage-revocation-succeeds-on-one-disk.md), and its job passes |
+| exit at once with 3, which no refusal has (chosen) | a script can tell that it must export |
 
 Giving the right to publish in an outage to one machine alone would end the false confirmations. It was not built: if that
 machine dies in the outage, nobody can revoke.
 
 ## The cost
 
-A script that publishes without the store beside a daemon that has no neighbour now waits 30 s and gets exit status 1. The
+A script that publishes without the store beside a daemon that has no neighbour now waits 30 s and gets exit status 3. The
 record is still printed. A release that needs over 30 s on the neighbour's link fails in the same way, although it is on its way.
 
 Seconds from the command's start to its exit, for three changes of 20 bytes and then a retirement, urgent and routine, with 1 and 64 classes.

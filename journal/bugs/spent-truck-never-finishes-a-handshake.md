@@ -52,3 +52,6 @@ Those states had the locked part of the reserve. So had 16 more, with up to four
 With that part spent too, the truck is let in as soon, but a revocation of 1,538 bytes took 916 to 1,783 s in five such runs. The reserve's refill
 of 2.8 bytes a second would pay for it in a computed 550 s. A list of the frames showed that the truck goes on reporting to each gateway meanwhile, at 96
 bytes each time, although it can ask for no symbol yet. Holding those reports back was not tried.
+
+[Advances](../advances.md) now pay for such a revocation while the last 24 hours leave room. `spent_truck_is_late_for_a_small_revocation` goes on until that room is spent too.
+The sure refill of 1 MB then brings a computed 1,450 bytes in ten minutes, which is too little.

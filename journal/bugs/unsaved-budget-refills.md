@@ -1,6 +1,6 @@
 # A budget that could not be saved refilled at each restart
 
-Script: `unsaved_reserve_refills_at_each_restart`. Of what is still open: `read_only_disk_refills_reserve`.
+Scripts: `unsaved_reserve_refills_at_each_restart` and `read_only_disk_refills_reserve`. Of what is still open: `read_only_beam_repeats_a_revocation_at_each_start`.
 
 - **Found by** a model that read the budget's code.
 - **How it showed.** A gateway with `budget=1MB`, on a full tmpfs with no budget file, sent 150 kB after each of four restarts in 20 s.
@@ -10,8 +10,10 @@ Script: `unsaved_reserve_refills_at_each_restart`. Of what is still open: `read_
   returns with the first save that succeeds. A link waits for its first save, since a fast one could spend the bucket before that failed.
   That left the reserve: eight starts in 26 s sent 552 kB of a budget of 1 MB. So `device init` and each start keep two blank files, and a
   budget that has no file takes one over by renaming it. The same starts now send 215 kB, as on a disk with room.
+- **A read-only disk.** A beam spent the reserve at each start on a revocation of 1 MB, which it could never finish. While saves fail, the reserve now pays only for what it
+  can finish, on every kind of link. Eight starts sent 1,272 bytes, before [announcements](unsaved-beam-announced-no-long-revocation.md) were added. A longer revocation goes at the pace of the refill, and so loses a lead of 7% of the budget.
 - **What remains.** Where nothing can be overwritten, as on a read-only disk or a full copy-on-write one, or the blank files are used up, the
-  reserve and upkeep start where the file left them, or full. Each such restart can add 8% of the budget. No fix keeps both promises: every start
+  reserve and upkeep start where the file left them, or full. Each such restart can add 8% of the budget, for small revocations and a beam's repeats of them. No fix keeps both promises: every start
   finds the same disk, so whatever one may send at once, all may. Starting empty would give a revocation 5 KB in ten minutes on a budget of 1 MB.
   That was tried: the script held, and each start sent 157 bytes in its 3 s. It was dropped, since a promise outranks the cap.
 - **Test.** `restarts_that_find_nothing_saved_...` in `driftcast-core/src/budget/tests.rs`, and `spending_that_could_not_be_saved_...` in

@@ -1,0 +1,24 @@
+# Old bundles give way
+
+A truck refuses a release whose urgent version is below its own, and hurries one whose urgent version is above its active decision.
+One number does both jobs. `publish/urgency.rs` chooses it for a halt or a rollback by a machine that may lack a decision: one without the
+bucket, one that was restored, or a signer of a delegated class.
+
+| Urgent version | Unheard revocations that stand | Hurried for | Used for |
+|---|---|---|---|
+| Its own | None | Every truck | A file, a panel's release, a rollback over revoked keys, and any complete history |
+| The last known decision, plus 1 | Those after that decision | The holders of every known decision | A rollback |
+| The first staged version | Those since the rollout began | Trucks from before the rollout | A halt |
+| The last known urgent version, plus 1 | Those after that version | Trucks from that version or before | A halt in a delegated class |
+
+Refusing was the other option. A delegate could then never halt or roll back urgently.
+
+## Costs
+
+- Such a line is not marked urgent in the log. It ends neither the doubt after a restore nor a conflict's alarm.
+- A version plus 1 has no line. `--undo` takes the version of the line that claimed it, but `fleet report` may give it a row.
+- The date of such a version takes about eight bytes of each release, until the next urgent one.
+- A pilot that lacks the general bundle fetches it as routine traffic after such a halt.
+- A rollback still replaces an unheard revocation that is older than its signer's last decision. A lower number would leave the bad
+  release on every truck with a spent budget.
+- It also replaces one whose version is exactly that decision plus 1.

@@ -1,0 +1,51 @@
+# Shortcuts across rotations
+
+A rotation ends every release of the old key. It signed only each class's newest again, so a small revocation waited behind a large successor.
+[A list of names in the root](honoured-releases.md) gave wrong answers. This design changes neither the root nor the rule for what may be activated.
+
+## The issuer
+
+When it carries a winner over to a new key, the issuer first signs the class's latest revocation again, with the version just below the winner's.
+
+- The shortcut keeps its decision. Since 3f2bd40 at least, a device refuses a decision below its floor's, whatever the version.
+- Whoever would take the shortcut would have taken the original, and goes on to the winner.
+- One key must have signed both originals. A thief with a retired key and the bucket could otherwise put a release with the urgent version on the shelf.
+- It has a line in the log, and sits in the state beside the history. A file on the shelf would be written before the commit, so a lost race could
+  leave a signed statement in the bucket that no line covers.
+
+A holder of the successor may hear the shortcut first. That looks like a restored issuer which has forgotten the successor. So the shortcut has the
+optional field `superseded`, and the device shows `fetching`.
+
+## Holders
+
+Signing alone would have passed the first scripts, and served nobody behind a gateway. A gateway that has the successor has no need of the shortcut,
+so it never heard of it.
+
+| How a holder comes by it | Outcome |
+|---|---|
+| Sent with the newest release | Not built. Every truck would activate twice, and a lost frame would not be sent again |
+| An entry in `lacking`, which earlier holders answer | Not built. Receipts and coverage would read it as a missing revocation |
+| Fetched when a neighbour asks | Not built. The uplink may be gone by then |
+| A new field, `sought`, in a wire's adverts | Built |
+
+Only the statement travels. The steps are cut from the successor's payloads, or kept from before the rotation. Our first version also
+took and kept a statement when it could have neither. Two existing tests caught the needless signature check and file.
+
+## Cost
+
+- For each such class, a rotation takes one more signature, stamp and line of the log, and one statement in the state.
+- A device on a wire fetches one statement for each revocation that it skipped, and for each rotation. Asking adds up to 15 bytes to a report.
+  A metered wire asks three times, and never out of its reserve.
+- An earlier device that hears the shortcut first shows `disputed` until the newest release comes.
+- The referee and the checker judged going backward by versions alone. Both now also catch a return to a shortcut.
+
+## What is left
+
+These are known by reading.
+
+- `issuer revoke` signs no shortcut. It makes the newest bundle an urgent decision, and vouches for nothing else of the stolen key.
+- A rotation by an earlier program signs none, and no later one may make up for it. An earlier program also drops the shortcut from a bucket's
+  catalog, after which only the spares have it.
+- Radios do not ask, since adverts there are suppressed and share the air. Earlier holders do not answer.
+- A holder that has none of the revocation's bytes does not fetch them.
+- [A root that travels alone](bugs/root-alone-stops-a-revocation-from-spreading.md).
