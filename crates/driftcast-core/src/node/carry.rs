@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::Node;
 use super::catalog::Catalog;
 use super::holding::Holding;
+use super::partial::PartialPayload;
 use crate::parcel::{Candidate, OpenParcel};
 use crate::payload::{PayloadId, PayloadSpec};
 use crate::statement::Statement;
@@ -15,6 +16,7 @@ use crate::{Blob, ClassName, Version};
 pub struct Export {
     statements: Vec<Statement>,
     payloads: Vec<PayloadSpec>,
+    awaits_store: bool,
 }
 
 impl Export {
@@ -37,8 +39,18 @@ impl Export {
         let kept = catalog.kept().chain(catalog.displaced()).map(|kept| kept.statement().clone());
         statements.extend(kept.filter(|kept| !statements.contains(kept)).collect::<Vec<_>>());
         statements.extend(catalog.heartbeat.iter().map(|heartbeat| heartbeat.statement().clone()));
-        let whole = holdings.values().filter(|holding| holding.partial().is_none() && named.contains(&holding.spec.id));
-        Self { statements, payloads: whole.map(|holding| holding.spec).collect() }
+        let held = || holdings.values().filter(|holding| named.contains(&holding.spec.id));
+        let payloads = held().filter(|holding| holding.partial().is_none()).map(|holding| holding.spec).collect();
+        Self {
+            statements,
+            payloads,
+            awaits_store: held().filter_map(Holding::partial).any(PartialPayload::awaits_store),
+        }
+    }
+
+    /// Whether a payload is left out that has all arrived, and that the node is still trying to store.
+    pub fn awaits_store(&self) -> bool {
+        self.awaits_store
     }
 
     /// The payloads that the node takes to be whole.

@@ -267,6 +267,15 @@ impl PartialPayload {
         (symbols * self.geometry.symbol_size as u64).min(self.spec.len)
     }
 
+    /// Whether only the node's own jobs are needed to make it whole.
+    pub fn awaits_store(&self) -> bool {
+        match self.stage {
+            Stage::Collecting => self.needed_bytes() == 0,
+            Stage::Finishing | Stage::Refused(_) => true,
+            Stage::Broken => false,
+        }
+    }
+
     pub fn set_prefix(&mut self, prefix: Prefix) {
         self.prefix = if self.distrusts_prefix { Prefix::default() } else { prefix };
         for (number, block) in (0..).zip(&mut self.blocks) {

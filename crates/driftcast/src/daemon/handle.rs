@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
-use driftcast_core::node::{Coverage, Event, ImportReport, Node};
+use driftcast_core::node::{Coverage, Event, ImportReport, Node, RETRY_US};
 use driftcast_core::parcel::OpenParcel;
 use driftcast_core::payload::PayloadSpec;
 use driftcast_core::{ClassName, Now};
@@ -20,6 +20,8 @@ use crate::link::TransportReport;
 const ANSWER_LIMIT: Duration = Duration::from_secs(5);
 /// Checking a parcel's signatures, or storing its bundles, on a slow device.
 const PARCEL_LIMIT: Duration = Duration::from_secs(120);
+/// Time for several tries at a file that the disk has refused.
+const STORE_LIMIT: Duration = Duration::from_micros(5 * RETRY_US);
 /// A mirror's writer reports after each short step, so this long a silence means that it has stalled.
 const MIRROR_LIMIT: Duration = Duration::from_secs(30);
 
@@ -148,9 +150,17 @@ impl Handle {
         self.caller.ask(PARCEL_LIMIT, |relay, now| relay.node.import(now, parcel))
     }
 
-    /// Everything that the node could pass on. The payloads are hashed on the caller's thread.
+    /// Everything that the node could pass on. The payloads are hashed on the caller's thread. It waits for
+    /// up to ten seconds for those that have arrived and are not stored yet, since links already pass them on.
     pub fn export(&self) -> Result<OpenParcel> {
-        let export = self.with_node(|node, _| node.export())?;
+        let began = Instant::now();
+        let export = loop {
+            let export = self.with_node(|node, _| node.export())?;
+            if !export.awaits_store() || began.elapsed() >= STORE_LIMIT {
+                break export;
+            }
+            std::thread::sleep(STORE_LIMIT / 100);
+        };
         let (listed, parcel) = (export.payloads().to_vec(), export.open(&*self.storage));
         let is_left_out = |spec: &PayloadSpec| !parcel.payloads.iter().any(|payload| spec.matches(&payload.sha256));
         listed.into_iter().filter(is_left_out).for_each(|spec| self.doubt_payload(spec));

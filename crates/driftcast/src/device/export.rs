@@ -44,6 +44,9 @@ pub fn export(args: &CarryArgs) -> Result<()> {
         let staged = general.clone().filter_map(ReleaseBody::staged_body).filter(|it| it.version == version);
         general.filter(|it| it.version >= version).cloned().chain(staged).any(|it| is_whole(&it, &written))
     };
+    for staged in releases.iter().filter(|it| it.staged_body().is_some_and(|staged| !is_whole(&staged, &written))) {
+        eprintln!("warning: the file names a staged bundle of {}, which this device has not stored", staged.class);
+    }
     let lacking = active.iter().filter(|(class, version)| !is_carried(class, *version));
     let lacking: Vec<_> = lacking.map(|(class, _)| class.as_str()).collect();
     if !lacking.is_empty() {
