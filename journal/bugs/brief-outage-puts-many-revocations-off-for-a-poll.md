@@ -8,3 +8,4 @@ Script: `brief_outage_puts_many_revocations_off_for_a_poll`.
   once.
 - **Fix.** Only a failed retry doubles it.
 - **Test.** The script.
+- **Cost.** A failing server gets one request for each item before the pause grows.

@@ -7,3 +7,4 @@ Script: `bucket_mirror_sets_no_cache_control`.
 - **Cause.** S3 sends it only if it was saved with the object.
 - **Fix.** The writer saves the values that `--serve` sends. One function gives both.
 - **Test.** The script.
+- **Cost.** One more header in each upload.

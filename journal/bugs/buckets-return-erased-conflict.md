@@ -5,3 +5,4 @@
 - **Cause.** That of [a daemon's start](restart-hid-conflict-with-delegate.md).
 - **Fix.** See [the account](../evidence-only-grows.md).
 - **Test.** `a_conflict_that_was_seen_in_an_outage_outlasts_...` in `tests/issuer/evidence.rs`.
+- **Cost.** An alarm lasts until an operator answers it. See [the account](../evidence-only-grows.md).

@@ -8,3 +8,4 @@ Script: `chunked_login_page_bars_a_budgeted_download`.
   none.
 - **Fix.** An answer counts as the whole file only once its first record has passed its check.
 - **Test.** The script.
+- **Cost.** None is known. It was not timed.

@@ -8,3 +8,4 @@ Script: `damaged_head_stops_a_gateway`.
 - **Fix.** A place with a mirror's statements, payloads or heartbeats is a mirror, whatever its head. Only a place that holds something else
   stops the start. A disk that fails, or stalls for 10 s, is left to the writer to report.
 - **Test.** The script.
+- **Cost.** A writer replaces a head that it cannot read, in a place that has a mirror's other files.

@@ -7,3 +7,4 @@ Script: `delegated_class_is_never_confirmed`.
 - **Cause.** Only a device without its floor read the delegates' heartbeats.
 - **Fix.** A delegate's heartbeat confirms the release that it names, as of the oldest heartbeat among the issuer and the class's delegates, since any
   of them may publish the class. One that came before its date confirms nothing.
+- **Cost.** [A truck pays for each delegate's heartbeat](../../docs/known-issues.md#links-with-a-budget).

@@ -7,3 +7,4 @@ Script: `deleted_head_beside_stray_file_stays_deleted`.
 - **Cause.** [The same](damaged-head-stops-a-gateway.md): only the head showed that a place was a mirror.
 - **Fix.** The same.
 - **Test.** The script.
+- **Cost.** None is known. It was not timed.

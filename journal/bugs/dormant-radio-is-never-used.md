@@ -7,3 +7,4 @@ Script: `dormant_radio_is_never_used`.
 - **Cause.** The new check of the carrier asked for `IFF_RUNNING`, which a dormant interface lacks.
 - **Fix.** It asks for `IFF_LOWER_UP`.
 - **Test.** The script.
+- **Cost.** None is known. It was not timed.

@@ -7,3 +7,4 @@ Script: `dropped_classes_hook_stops_a_wiped_truck`.
 - **Cause.** Such a hook was allowed only while files in `DATA` named it.
 - **Fix.** A start only warns, unless the floor shows that the device is new. `device check` and a reload still refuse it.
 - **Test.** The script.
+- **Cost.** A misspelt hook on a wiped truck gets only a warning at the start.

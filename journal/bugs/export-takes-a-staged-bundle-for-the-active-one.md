@@ -7,3 +7,4 @@ Script: `export_takes_a_staged_bundle_for_the_active_one`.
 - **Cause.** Any higher version that was whole stood in for the active one.
 - **Fix.** A staged release counts only if it is the active one.
 - **Test.** The script.
+- **Cost.** Such an export exits with 1.

@@ -10,3 +10,4 @@ Script: `failed_read_takes_mirrors_head_back`.
 - **Not chosen.** Failing the whole step would let one unreadable object stop every later revocation. A statement that is really missing is
   still dropped, since no reader could use it.
 - **Test.** The script.
+- **Cost.** A class's entries in the head can stay old for as long as the reads fail.

@@ -7,3 +7,4 @@ Script: `first_rollout_runs_retirement_hook`.
 - **Cause.** A first rollout's general release is a retirement, and status reported it as one.
 - **Fix.** The store [lists the retirements that removed nothing](../none-yet.md), and status reports no removal for them.
 - **Test.** The script.
+- **Cost.** The store keeps one more list. See [the account](../none-yet.md).

@@ -9,3 +9,4 @@ Script: `full_mirror_never_removes_its_leftovers`.
 - **Not chosen.** Removing them before their 15 minutes would bring the revocation sooner, but readers with an older head are promised those
   files. Status fails meanwhile.
 - **Test.** The script.
+- **Cost.** A round's writes wait for its removals. That was not timed.

@@ -7,3 +7,4 @@ Script: `reload_differs_from_a_restart`.
 - **Cause.** Without a daemon, `import` ran all of the node's jobs before it read the parcel. A schedule whose date had passed would likewise have come before the parcel's halt.
 - **Fix.** It reads the parcel first.
 - **Test.** The script, in its round 11.
+- **Cost.** None is known. It was not timed.

@@ -7,3 +7,4 @@ Script: `import_drops_a_relayed_revocation_in_silence`.
 - **Cause.** `import` judged only the classes that the device takes.
 - **Fix.** It asks a node on the saved state whether that can pass the urgent version on. It fails if not, and the disk refused a write or the cap has no room for the revocation itself.
 - **Test.** The script.
+- **Cost.** An import starts one more node on the saved state. That was not timed.

@@ -7,3 +7,4 @@ Script: `import_passes_without_room_for_a_schedule`.
 - **Cause.** A rollout that waited for its date was no fault, however little of it the device had.
 - **Fix.** It is one if the parcel brought the release and the bundle is not whole.
 - **Test.** The script.
+- **Cost.** Such an import exits with 1.

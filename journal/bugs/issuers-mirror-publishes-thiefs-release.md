@@ -7,3 +7,4 @@ Script: `issuers_mirror_publishes_thiefs_release`.
 - **Cause.** `Node::offer` did not ask the beam's rule.
 - **Fix.** It asks `may_beam` and `may_beam_former`.
 - **Test.** The script.
+- **Cost.** [A standby's revocation can be left out](issuers-mirror-lacks-standbys-revocation.md) while the bucket is out.

@@ -7,3 +7,4 @@ Script: `job_undoes_delegates_settled_revocation`.
 - **Cause.** `History::unreviewed` looked only at the highest urgent version of an overheard winner, which was the issuer's own.
 - **Fix.** It looks at each urgent decision of the winner that no logged decision includes.
 - **Test.** The script.
+- **Cost.** More routine jobs are refused until someone has reviewed the class.

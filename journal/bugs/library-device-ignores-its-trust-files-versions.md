@@ -7,3 +7,4 @@ Script: `library_device_ignores_its_trust_files_versions`.
 - **Cause.** `read_trust` kept only the roots.
 - **Fix.** The roots that it returns carry the releases to `Store::enrol` and `Daemon::open`. Changing the example would have left existing hosts wrong.
 - **Test.** The script.
+- **Cost.** None is known. It was not timed.

@@ -7,3 +7,4 @@ Script: `link_before_bucket_hides_outage_revocation`.
 - **Cause.** A merge looked for unlogged decisions only among the heads. The gap below an overheard release had already hidden this one.
 - **Fix.** Releases of the issuer's own key that were only overheard do not count when those heads are found.
 - **Test.** The script.
+- **Cost.** An alarm lasts until an operator answers it. See [the account](../evidence-only-grows.md).

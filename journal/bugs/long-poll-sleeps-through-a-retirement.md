@@ -7,3 +7,4 @@ Script: `long_poll_sleeps_through_a_retirement`.
 - **Cause.** A removal was news only to OPA.
 - **Fix.** It is news to any client that names a bundle, which gets 404 at once.
 - **Test.** The script.
+- **Cost.** None is known. It was not timed.

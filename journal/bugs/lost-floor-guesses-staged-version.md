@@ -7,3 +7,4 @@ Script: `lost_floor_guesses_staged_version`.
 - **Cause.** The start took the highest cached version with the active bytes as a minimum. The node took that minimum as proof that the terms had been
   met.
 - **Fix.** See [the same guess after damage](damaged-statement-raises-floor-to-stage.md).
+- **Cost.** That of [the same fix](damaged-statement-raises-floor-to-stage.md).

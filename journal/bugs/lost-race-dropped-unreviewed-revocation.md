@@ -8,3 +8,4 @@ Script: `lost_race_lets_job_replace_unreviewed_revocation`.
   was not found again.
 - **Fix.** See [the account](../evidence-only-grows.md).
 - **Test.** The script, and `replica/merge_tests.rs`.
+- **Cost.** An alarm lasts until an operator answers it. See [the account](../evidence-only-grows.md).

@@ -9,3 +9,4 @@ Script: `mirror_drops_restored_issuers_revocation`.
 - **Fix.** The mirror is down, and `issuer status` fails, once a release has been left out for five seconds. The wait is for a writer that
   hears of a new root a moment after another.
 - **Test.** The script.
+- **Cost.** The alarm comes five seconds late.

@@ -7,3 +7,4 @@ Script: `mirror_has_no_shortcut_across_a_rotation`.
 - **Cause.** The [same test](rejected-successor-hides-revocation-in-mirror.md) also demanded equal epochs.
 - **Fix.** The same. The merge asks only whether the newest root upholds the release.
 - **Test.** The script.
+- **Cost.** A mirror keeps the shortcut's files after a rotation too.

@@ -7,3 +7,4 @@ Script: `old_check_passes_a_bundle_after_a_reload`.
 - **Cause.** A reload changed the command, and left the work in hand alone.
 - **Fix.** The node starts the bundles of those classes again. Comparing the command after its verdict would have missed a bundle that had passed, or had had no check, and was waiting for the disk.
 - **Test.** The script.
+- **Cost.** A bundle that is under way is assembled and checked again after such a reload.

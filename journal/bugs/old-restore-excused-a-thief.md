@@ -8,3 +8,4 @@ Script: `old_restore_turns_theft_into_a_passing_conflict`.
 - **Fix.** One that names a decision from after the last restore, or has its blind spot, is suspected. The log's attestations count the restores. No
   job ends the conflict over any other.
 - **Test.** The script.
+- **Cost.** None is known. It was not timed.

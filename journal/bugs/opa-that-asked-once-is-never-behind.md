@@ -5,3 +5,4 @@
 - **Cause.** The record had only the bundle that OPA last named, and not the one that it had been given since.
 - **Fix.** The record has both, and OPA is behind if either differs from the active bundle.
 - **Test.** `an_opa_that_has_asked_only_once_is_behind_after_a_revocation_or_a_retirement`.
+- **Cost.** The record has one more field.

@@ -7,3 +7,4 @@ Script: `pilot_loses_its_way_back`.
 - **Cause.** Routine releases got room before the way back did.
 - **Fix.** [The same](pilot-has-no-room-for-a-revocation.md) as for its room.
 - **Test.** The script.
+- **Cost.** Under a tight cap, other classes' routine releases have less room on a pilot.

@@ -9,3 +9,4 @@ Script: `rebuild_from_old_trust_file_heeds_revoked_key`.
   warning.
 - **What failed.** Doubting every rotation that the log lacks also doubted those that the trust file shows to be plain.
 - **Test.** The script.
+- **Cost.** The state has one more list.

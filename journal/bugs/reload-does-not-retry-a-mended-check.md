@@ -7,3 +7,4 @@ Script: `reload_does_not_retry_a_mended_check`.
 - **Cause.** Only a changed command caused a retry.
 - **Fix.** Each reload retries rejected bundles and failed hooks.
 - **Test.** The script.
+- **Cost.** Each reload runs the check of every rejected bundle again.

@@ -7,3 +7,4 @@ Script: `reload_doubts_a_hook_for_good`.
 - **Cause.** The reload replaced the daemon's records with those on the disk.
 - **Fix.** After a reload, each hook that stays saves and reports its record again.
 - **Test.** The script.
+- **Cost.** Each reload saves each hook's record.

@@ -7,3 +7,4 @@ Script: `reload_forgets_another_classes_rejection`.
 - **Cause.** Any change to the checks deleted every rejection, in memory and on disk.
 - **Fix.** A rejection stands until its bundle passes, or its class has no check.
 - **Test.** The script.
+- **Cost.** None is known. It was not timed.

@@ -7,3 +7,4 @@ Script: `reload_ignores_a_new_trust_file`.
 - **Cause.** The reload compared only the file's fleet. A changed `log` was dropped in silence too.
 - **Fix.** A reload gives the node the file's roots. It refuses a new file whose roots contradict the device's, and a changed `log`.
 - **Test.** The script.
+- **Cost.** A reload that changes `log` is refused.

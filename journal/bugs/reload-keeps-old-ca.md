@@ -8,3 +8,4 @@ Script: `reload_keeps_old_ca`.
 - **Fix.** They are read before each poll, as the token is. A change closes the idle connection. If the file cannot be read, the old roots
   stay and status says so.
 - **Test.** The script.
+- **Cost.** The file is read before each poll.

@@ -7,3 +7,4 @@ Script: `reload_leaves_a_waiting_class_in_opa`.
 - **Cause.** The dropped classes were worked out only at a start.
 - **Fix.** A start and a reload call the same `Running::configure`.
 - **Test.** The script.
+- **Cost.** None is known. It was not timed.

@@ -7,3 +7,4 @@ Script: `restamped_releases_shut_out_the_fountain`.
 - **Cause.** [The same](restamped-revocation-leaves-the-issuers-beam.md): the solved statement was not found in the catalog.
 - **Fix.** The same.
 - **Test.** The script.
+- **Cost.** None is known. It was not timed.

@@ -8,3 +8,4 @@ Script: `restored_issuer_publishes_truncated_file`.
 - **Fix.** It compares with the release that the class holds, wherever that was signed. A suspected thief's does not count, so it cannot hold up the
   operator.
 - **Test.** The script.
+- **Cost.** The guard also refuses a rebuilt issuer's first publication, if that is much smaller.

@@ -7,3 +7,4 @@ Script: `retirement_revives_halted_schedule`.
   bundle.
 - **Cause.** The next heartbeat left the class out, and replaced the only evidence.
 - **Fix.** An announced version stays in [the saved record](../what-a-device-has-heard.md) until it is reached, or its key is replaced.
+- **Cost.** That of [the saved record](../what-a-device-has-heard.md): a write to the disk for each piece of news.

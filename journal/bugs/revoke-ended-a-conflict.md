@@ -8,3 +8,4 @@ Script: `revoke_ends_an_unsettled_conflict`.
 - **Fix.** The losers stay on record as bypassed, as after a routine job. See [the account](../evidence-only-grows.md).
 - **Not chosen.** Leaving the class unsigned would keep a thief's bundle on devices until the operator had published it.
 - **Test.** The script.
+- **Cost.** An alarm lasts until an operator answers it. See [the account](../evidence-only-grows.md).

@@ -7,3 +7,4 @@ Script: `s3_folder_marker_blocks_mirror`.
 - **Cause.** The S3 library strips the last slash from `mirror/`, so the marker looked like a file inside.
 - **Fix.** A listing leaves out the object that has the folder's own name.
 - **Test.** The script.
+- **Cost.** None is known. It was not timed.

@@ -7,3 +7,4 @@ Script: `self_signed_mirror_is_refused_despite_ca`.
 - **Cause.** OpenSSL marks it as an authority, and the TLS library refuses an authority as a server.
 - **Fix.** A certificate that is byte for byte in that file needs only its dates and its name.
 - **Test.** The script.
+- **Cost.** None is known. It was not timed.

@@ -7,3 +7,4 @@ Script: `served_mirror_keeps_a_damaged_payload`.
 - **Cause.** The server minted from the store by itself, and the node never heard of the failure.
 - **Fix.** A server, a writer and `export` tell the node, which checks the payload and fetches it again. A 404 may be cached for one second.
 - **Test.** The script.
+- **Cost.** A cache asks again for a missing file after a second.

@@ -8,3 +8,4 @@ Script: `slow_tls_link_never_gets_a_payload`.
 - **Fix.** Silence is judged by the socket's bytes. The script's revocation takes 175 s, of which the path needs 140.
 - **Not chosen.** Halving the range after each failure was not needed, and would slow a truck after every outage.
 - **Test.** The script.
+- **Cost.** A server that trickles bytes is given up later.

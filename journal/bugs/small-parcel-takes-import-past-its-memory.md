@@ -7,3 +7,4 @@ Script: `small_parcel_takes_import_past_its_memory`.
 - **Cause.** All of a statement's pieces were read before one was checked, and an empty one takes 32 bytes.
 - **Fix.** Reading stops at more pieces than a statement can have.
 - **Test.** The script.
+- **Cost.** None is known. It was not timed.

@@ -10,3 +10,4 @@ Script: `stale_spare_vouches_for_restored_issuer`.
 - **What failed.** Doubting every spare that is two writes behind would also catch a move by disk image. The history explorer faulted that on two
   seeds: a spare that alone is set back by a block image looks the same, and has lost nothing.
 - **Test.** The script, and `the_spare_that_a_drill_left_behind_vouches_for_no_later_backup`.
+- **Cost.** A directory that is used on another machine counts as restored.

@@ -7,3 +7,4 @@ Script: `stalled_earlier_writer_takes_the_head_back`.
 - **Cause.** A writer that [goes on without the lock](paused-writer-blocks-shared-mirror.md) removed only drafts with the new name.
 - **Fix.** It then removes every temporary file beside the head. The 20 s start again whenever the head changes.
 - **Test.** The script.
+- **Cost.** The stalled writer's round fails, and it has to write again.

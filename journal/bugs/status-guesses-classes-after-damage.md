@@ -6,3 +6,4 @@ Script: `status_guesses_classes_after_damage`.
 - **How it showed.** A stopped truck lacked a class that it needs. With its saved settings damaged, `--max-age` passed.
 - **Cause.** Status fell back in silence on taking every class that it had heard of.
 - **Fix.** Damaged settings are a fault unless the daemon answers.
+- **Cost.** None is known. It was not timed.

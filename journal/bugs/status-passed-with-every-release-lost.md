@@ -7,3 +7,4 @@ Script: `status_passes_after_restore_lost_every_release`.
 - **Cause.** A loss counted only for a release that the log had. One from the trust file did not.
 - **Fix.** Each class that stands as `behind` is an alarm.
 - **Test.** The script.
+- **Cost.** Status fails after a rebuild until every class is back.

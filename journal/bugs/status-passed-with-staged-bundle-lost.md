@@ -7,3 +7,4 @@ Script: `status_passes_with_staged_bundle_lost`.
 - **Cause.** Only the general bundle's losses changed a class's standing.
 - **Fix.** The staged bundle's do too.
 - **Test.** The script.
+- **Cost.** None is known. It was not timed.

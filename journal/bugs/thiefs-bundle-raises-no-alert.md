@@ -8,3 +8,4 @@ Script: `thiefs_bundle_raises_no_alert`.
 - **Fix.** [`health.rs`](../../crates/driftcast/src/services/api/health.rs) works the faults out once, for `--max-age`,
   the text, the JSON's `faults` and the metric `fault`.
 - **What failed.** The first fix also called the class `disputed`. That broke the checker's claim that a class with the newest known version is `current`.
+- **Cost.** `--max-age` fails on devices on which it used to pass.

@@ -8,3 +8,4 @@ Script: `thread_limit_passes_for_a_held_lock`.
 - **Fix.** That failure is of another kind now, so the process takes a plain lock.
 - **Test.** The script.
 - **Limits.** `publish` still needs threads for its own work, and panics without them. The lease can take one of those: a limit of 3 used to be enough, and it now takes 4.
+- **Cost.** Such a process has no lease, so others cannot pass it while it is paused.

@@ -8,3 +8,4 @@ Script: `unanswered_poll_of_static_mirror_lasts_ten_minutes`.
 - **Fix.** A server that has answered at once is asked to hold a poll for 10 s. It is asked for more once it has answered one with
   heartbeats. The script's revocation takes 40 s.
 - **Test.** The script.
+- **Cost.** A server that holds polls gets a short one before the long ones.
