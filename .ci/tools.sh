@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Installs what the checks need: Debian's packages on the system, and everything else under the given directory.
 set -euo pipefail
-tools=$1
+tools=$(realpath -m "$1")
 
 debian=(
     adduser binutils bzip2 ca-certificates curl direwolf e2fsprogs exfat-fuse exfatprogs faketime gcc

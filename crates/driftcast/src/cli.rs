@@ -12,7 +12,7 @@ use tracing_subscriber::prelude::*;
 
 use crate::config::Rereader;
 pub use crate::secrets::without_secrets;
-pub use crate::terminal::printable;
+pub use crate::terminal::{printable, tell};
 use crate::{config, device, fleet, issuer, manual, process};
 
 /// Delivers signed policy bundles to rarely connected devices over any link.
@@ -70,7 +70,7 @@ pub fn main() -> anyhow::Result<ExitCode> {
         if shown == error.to_string() {
             error.exit()
         }
-        eprint!("{shown}");
+        tell(&shown);
         std::process::exit(error.exit_code())
     });
     let cli = Cli::from_arg_matches(&matches)?;

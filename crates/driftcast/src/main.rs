@@ -2,11 +2,11 @@
 
 use std::process::ExitCode;
 
-use driftcast::cli::{printable, without_secrets};
+use driftcast::cli::{tell, without_secrets};
 
 fn main() -> ExitCode {
     driftcast::keep_if_asked().unwrap_or_else(driftcast::cli::main).unwrap_or_else(|error| {
-        eprintln!("error: {}", printable(&without_secrets(&format!("{error:#}"))));
+        tell(&without_secrets(&format!("error: {error:#}\n")));
         ExitCode::FAILURE
     })
 }

@@ -1,15 +1,22 @@
 //! Messages quote files and peers, so they reach a terminal without control codes.
 
+use std::io::Write;
+
 /// `text` with each control character spelt out, except the ends of lines.
 pub fn printable(text: &str) -> String {
     let spelt = |c: char| if c.is_control() && c != '\n' { c.escape_debug().to_string() } else { c.to_string() };
     text.chars().map(spelt).collect()
 }
 
-/// Takes the place of the standard macro in this crate, so that no warning can leave out [`printable`].
+/// Writes [`printable`] text to standard error. A log that is full or closed loses it, and stops no command.
+pub fn tell(text: &str) {
+    let _ = std::io::stderr().write_all(printable(text).as_bytes());
+}
+
+/// Takes the place of the standard macro in this crate, so that every warning goes through [`tell`].
 macro_rules! eprintln {
     ($($message:tt)+) => {
-        std::eprintln!("{}", $crate::terminal::printable(&format!($($message)+)))
+        $crate::terminal::tell(&(format!($($message)+) + "\n"))
     };
 }
 

@@ -63,10 +63,11 @@ pub(super) fn revoked_before(ledger: &Ledger, class: &ClassName) -> Option<u32> 
 /// Whether `content` would replace a revocation that only the spare remembers. A job's file may be from the same backup.
 fn buries_lost_revocation(machine: &Machine, ledger: &Ledger, class: &ClassName, content: &Content) -> Result<bool> {
     let Some((entry, own)) = ledger.offered(class) else { return Ok(false) };
-    let is_set_back = ledger.state.restores.set_back.get(class) == Some(&entry.mark.id().version);
+    let set_back = ledger.state.restores.set_back.get(class).filter(|it| it.decision == entry.mark.id().version);
+    let Some(set_back) = set_back else { return Ok(false) };
     // A promotion or a halt takes its bundle from that very release.
     let is_other = !matches!(content, Content::Promotion(_) | Content::General) && !keeps(content, own);
-    Ok(is_set_back && is_other && (own.retires || !has_payloads(machine, entry, own)?))
+    Ok(is_other && (set_back.has_older_catalog || own.retires || !has_payloads(machine, entry, own)?))
 }
 
 fn keeps(content: &Content, winner: &Release) -> bool {

@@ -15,6 +15,7 @@ use driftcast_store::Disk;
 use super::attestation::Note;
 use super::ledger::{Ledger, is_delegated};
 use super::precedence::Precedence;
+use super::restores::SetBack;
 use super::shelf::Shelf;
 use super::state::{State, statements};
 use super::stores::Stores;
@@ -367,7 +368,9 @@ impl Machine {
             state.restores.notice();
         }
         if let (None, Some(kept)) = (&stores.remote, &kept) {
-            kept.urgent_beyond(stored.as_ref()).for_each(|(class, last)| state.restores.note_set_back(class, last));
+            for (class, decision) in kept.urgent_beyond(stored.as_ref()) {
+                state.restores.note_set_back(class, SetBack { decision, has_older_catalog: stored.is_some() });
+            }
         }
         let is_spare_whole = spare.is_whole && (stores.remote.is_none() || spare.address.is_some());
         Ok(Reading { state, head, stored, kept, is_spare_sound, is_spare_whole, is_migrated })

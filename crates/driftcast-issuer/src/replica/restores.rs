@@ -31,7 +31,14 @@ pub(crate) struct Restores {
     pub shared_in: u32,
     /// The last decision of each class that the spare had, when the directory went back to before a revocation of it.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub set_back: BTreeMap<ClassName, Version>,
+    pub set_back: BTreeMap<ClassName, SetBack>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct SetBack {
+    pub decision: Version,
+    /// Whether an older catalog came back. One that is only damaged or missing does not show that a backup did.
+    pub has_older_catalog: bool,
 }
 
 /// An id need only differ from every other, and nothing that is left of the state can make it.
@@ -65,13 +72,13 @@ impl Restores {
         self.heard.extend(other.heard);
         self.rotated.extend(other.rotated);
         self.shared_in = self.shared_in.max(other.shared_in);
-        other.set_back.into_iter().for_each(|(class, decision)| self.note_set_back(class, decision));
+        other.set_back.into_iter().for_each(|(class, set_back)| self.note_set_back(class, set_back));
         other.published.into_iter().for_each(|(class, ids)| self.published.entry(class).or_default().extend(ids));
     }
 
-    pub fn note_set_back(&mut self, class: ClassName, decision: Version) {
+    pub fn note_set_back(&mut self, class: ClassName, set_back: SetBack) {
         let known = self.set_back.entry(class).or_default();
-        *known = decision.max(*known);
+        *known = set_back.max(*known);
     }
 
     pub fn resume(&mut self) {

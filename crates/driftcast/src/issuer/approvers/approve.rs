@@ -89,7 +89,7 @@ impl ApproveArgs {
         }
         if !self.yes {
             ensure!(stdin().is_terminal(), "there is no terminal to ask at; pass --yes to approve this");
-            eprint!("Approve this? Type yes: ");
+            crate::terminal::tell("Approve this? Type yes: ");
             let answer = stdin().lines().next().transpose()?.unwrap_or_default();
             ensure!(answer.trim().eq_ignore_ascii_case("yes"), "nothing was approved");
         }
