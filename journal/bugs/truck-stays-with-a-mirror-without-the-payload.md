@@ -1,0 +1,10 @@
+# A truck stayed with a mirror that lacked a revocation's payload
+
+Script: `truck_stays_with_a_mirror_that_lacks_the_payload`.
+
+- **Found by** a model that tested gateways and mirrors.
+- **How it showed.** The disk of a gateway with `--serve` was full. Its truck knew of the revocation, and had none of it after twelve minutes, although
+  the name's other address had it all. Status showed the link as up, with no problem.
+- **Likely cause.** The head names the release and gives no payload, so the fetcher has no work and notes no problem. The heartbeats are fresh, and
+  `lacked_by` compares only versions. So `Session::judge_server` finds nothing wrong. A UDP link also goes by the bytes that stay lacking.
+- **Fix.** None yet.
