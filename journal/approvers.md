@@ -62,8 +62,8 @@ A rotation keeps the panel's key, so its releases stay valid, and nobody is woke
 
 ## Proposals
 
-A signed proposal is a valid release whether or not the issuer commits it, so the issuer's check of staleness protects nobody from a hostile
-proposer. Versions do: one is fixed when it is proposed, and an approver refuses one from the future, or below one that they have signed.
+Only `submit` can [complete a proposal's signature](sealed-approvals.md). But a hostile proposer has the issuer's key, so the check of staleness
+protects nobody from one. Versions do: one is fixed when it is proposed, and an approver refuses one from the future, or below one that they have signed.
 
 A proposal carries payloads and not bundles, so approvers check the very bytes that devices get, and two versions share a checkpoint. A change
 to a list of 1 MB made a file of 619 kB, and to one of 99 MB a file of 59 MB, which `approve` read in 539 MB of memory.

@@ -8,4 +8,4 @@ Script: `carrier_gets_stale_proposal_past_a_restore`.
 - **Fix.** The signed release must have a blind spot up to its own version too. Every proposal made after a restore has one, and it gives approvers their `CAUTION`. Signing all the terms would have changed the approvals that c853730 checks.
 - **Test.** The script. `restored_issuer_submits_a_new_rollback` shows that an honest proposal passes.
 - **Cost.** None.
-- **What is left.** A proposal made after one restore has that blind spot, so the same edit gets it past a second restore. Its approvers were warned that a revocation may be forgotten. No script shows this yet.
+- **What was left.** The same edit got a proposal [past a second restore](proposal-gets-past-a-second-restore.md).

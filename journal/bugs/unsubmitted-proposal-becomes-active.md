@@ -1,9 +1,13 @@
-# An unsubmitted proposal becomes active
+# An unsubmitted proposal became active
 
 Script: `unsubmitted_proposal_becomes_active`.
 
 - **Found by** a model that tested earlier leads and fixes.
 - **How it showed.** Somebody with no key wrote an approved proposal out as a parcel, and trucks activated it.
-- **Cause.** The file has the panel's whole signature, which is all that a device asks for.
-- **Fix.** None. The bug is open, and no code was tried.
-- **What a fix needs.** Leaving the joining to `submit` is not enough, since anyone can add up the parts in the file. A part must be sealed to the issuer, in the file and in the diaries. Its key must work on every issuer machine, without the bucket, after a rotation and with release keys in a token. No present key does.
+- **Cause.** The file had the panel's whole signature, which is all that a device asks for. So had the last approver's diary.
+- **Fix.** Each approver [seals their part](../sealed-approvals.md) to the issuer's keys, and `submit` joins the parts.
+- **Test.** The script looks only for a whole signature. `sealed_approvals_beside_the_earlier_program` shows that the file has no open part either,
+  and tries six mixes with c853730. `protected_keys_open_sealed_approvals` tries a token and a passphrase. `approvers/sealing.rs` has the carrier's edits.
+- **Wrong guess.** That no present key would do, since none works both in a token and after a rotation. A key that is derived from a signature does.
+- **Cost.** After a rotation, only the machine that made a proposal can submit it. A file that c853730 wrote needs `approve --unsealed`.
+  [The design](../sealed-approvals.md#costs) lists the rest.

@@ -69,6 +69,10 @@ pub enum IssuerError {
     #[error("{0} would have a panel, and also a key that signs it alone; drop one of them with --remove")]
     BesidePanel(ClassName),
     #[error(
+        "{0} is a panel's key, so no delegate or root holder can sign with it. To give the panel a class, use --panel"
+    )]
+    PanelsKey(String),
+    #[error(
         "an earlier program proposed this root, so it would let one key sign the classes that need approvers. Propose it \
          again with this one"
     )]

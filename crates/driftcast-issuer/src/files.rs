@@ -72,6 +72,11 @@ impl Paths {
         self.dir.join("authored.json")
     }
 
+    /// The keys that open the approvals of what this machine has proposed.
+    pub(crate) fn stand_ins(&self) -> PathBuf {
+        self.dir.join("stand-ins")
+    }
+
     /// Says when decisions came to this machine, during this boot.
     pub(crate) fn arrivals(&self) -> PathBuf {
         self.floor.join("issuer-arrivals")

@@ -261,7 +261,7 @@ impl Issuer {
         publish::rehearse(&self.only_looking().0, class, decision, progress)
     }
 
-    /// The release that [`Self::decide`] would make now, for the class's panel to approve. Nothing changes here.
+    /// The release that [`Self::decide`] would make now, for the class's panel to approve. Nothing is published.
     ///
     /// With the chain of a sealed root as `next`, a new panel can sign before that root is [accepted](Self::accept).
     pub fn propose_release(

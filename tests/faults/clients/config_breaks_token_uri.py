@@ -2,23 +2,16 @@
 rotation with a root key in a token. Nor may the URI's PIN be printed. The control gives the same URI on the command line. It needs SoftHSM.
 Usage: config_breaks_token_uri.py DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""
 
-import glob
 import json
 import os
-import shutil
 import subprocess
 
-from rigs.wires import BIN, CONTROL, done, need, run
+from rigs.tokens import make_token
+from rigs.wires import BIN, CONTROL, done, run
 
-MODULE, PIN = glob.glob("/usr/lib*/softhsm/libsofthsm2.so"), "73915824"
-need(MODULE and shutil.which("softhsm2-util"), "SoftHSM is missing")
-os.mkdir("tokens")
+PIN = "73915824"
 os.mkdir("etc")
-with open("softhsm.conf", "w") as file:
-    file.write(f"directories.tokendir={os.path.abspath('tokens')}\n")
-os.environ["SOFTHSM2_CONF"] = os.path.abspath("softhsm.conf")
-subprocess.run(f"softhsm2-util --init-token --free --label fleet --pin {PIN} --so-pin {PIN}".split(), check=True, capture_output=True)
-public = run(f"issuer keygen root.key --token pkcs11:token=fleet?module-path={MODULE[0]}&pin-value={PIN}").strip()
+public = run(f"issuer keygen root.key --token {make_token(PIN)}&pin-value={PIN}").strip()
 with open("root.key") as file:
     uri = json.load(file)["uri"] + f"&pin-value={PIN}"
 os.environ["DRIFTCAST_PIN"] = PIN

@@ -17,6 +17,12 @@ pub(super) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
     postcard::from_bytes(bytes).map_err(|_| ApprovalError::Damaged)
 }
 
+/// A value, and what later programs have put after it.
+pub(super) fn decode_extended<'a, T: Deserialize<'a>, U: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, Option<U>)> {
+    let (value, rest) = postcard::take_from_bytes(bytes).map_err(|_| ApprovalError::Damaged)?;
+    Ok((value, (!rest.is_empty()).then(|| decode(rest)).transpose()?))
+}
+
 /// The `advice` goes in front, for a person who opens the file.
 pub(super) fn wrap(label: &str, advice: &str, body: &[u8]) -> String {
     let block = Pem::new(label, sealed::seal_as(FORMAT, body));

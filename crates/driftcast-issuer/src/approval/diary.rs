@@ -9,6 +9,7 @@ use driftcast_format::{Timestamp, Version};
 use driftcast_store::{Access, Disk, Lock};
 use serde::{Deserialize, Serialize};
 
+use super::tally::Tally;
 use super::{ApprovalError, ReleaseProposal, Result, SignedParts, armour, lock_file, share};
 use crate::error::At;
 use crate::files;
@@ -136,13 +137,15 @@ impl Diary {
 
     /// Keeps what signing the proposal that was last [admitted](Self::admit) gave.
     pub fn keep(&mut self, proposal: &ReleaseProposal, parts: &SignedParts) {
-        self.contents.classes.entry(name_of(proposal)).and_modify(|class| class.parts = armour::encode(&parts.0));
+        let parts = armour::encode(&(&parts.0, parts.0.sealed()));
+        self.contents.classes.entry(name_of(proposal)).and_modify(|class| class.parts = parts);
     }
 
     /// What was kept, if it fits this copy of its proposal.
     pub fn kept_for(&self, proposal: &ReleaseProposal) -> Option<SignedParts> {
-        let tally = armour::decode(&self.contents.classes.get(&name_of(proposal))?.parts).ok()?;
-        Some(SignedParts(tally)).filter(|parts| parts.fit(proposal))
+        let (tally, sealed): (Tally, _) =
+            armour::decode_extended(&self.contents.classes.get(&name_of(proposal))?.parts).ok()?;
+        Some(SignedParts(tally.with_sealed(sealed.unwrap_or_default()))).filter(|parts| parts.fit(proposal))
     }
 
     /// Call it before the signature leaves the machine.

@@ -50,6 +50,11 @@ pub enum ApprovalError {
     SkipsSeveralUrgent(Vec<Version>),
     #[error("it has enough approvers, and waits for {}. If they cannot finish, pass --restart", .0.join(", "))]
     Full(Vec<String>),
+    #[error(
+        "an earlier program wrote it last, and that cannot take a sealed approval. Upgrade the issuer and the approvers \
+         before you, and propose again. Or pass --unsealed, which can let whoever has the file deliver it without `submit`"
+    )]
+    TakesNoSeal,
     #[error("it came back with your approval from another run of this command; run the command again")]
     OtherRun,
     #[error("the approvers' parts do not fit together ({0}); start again")]

@@ -16,7 +16,9 @@ mod error;
 mod file_lock;
 mod panel_draft;
 mod proposal;
+mod seal;
 mod share;
+mod tally;
 mod vote;
 
 pub use diary::Diary;
@@ -25,6 +27,7 @@ pub use file_lock::lock_file;
 pub use panel_draft::{MAX_PANEL_FILE_BYTES, PanelDraft};
 pub use proposal::{Approved, MAX_PROPOSAL_FILE_BYTES, Present, ReleaseProposal};
 pub(crate) use proposal::{Payload, Terms};
+pub(crate) use seal::submitters;
 pub use share::Share;
 pub use vote::{Progress, SignedParts, Vote};
 

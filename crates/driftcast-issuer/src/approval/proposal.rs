@@ -3,19 +3,22 @@
 //! The proposer is not trusted. The roots vouch for themselves, since the signature covers the fleet's id, which is a hash
 //! of the first. Both bundles are rebuilt from their payloads as on a device, and must match the signed hashes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use driftcast_format::payload::PayloadSpec;
-use driftcast_format::statement::{Approval, MAX_SEGMENTS, Release, Statement, Trust, Unapproved, Unstamped};
+use driftcast_format::statement::{
+    Approval, MAX_SEGMENTS, PublicKey, Release, Statement, Trust, Unapproved, Unstamped,
+};
 use driftcast_format::{Bytes, Version, sha256};
-use frost_ed25519::round1::SigningCommitments;
-use frost_ed25519::round2::SignatureShare;
 use serde::{Deserialize, Serialize};
 
-use super::armour::{self, decode, encode};
+use super::armour::{self, decode, decode_extended, encode};
+use super::seal::{Seal, submitters};
+use super::tally::{Part, SealedParts, Tally};
 use super::{ApprovalError, Result};
-use crate::build;
+use crate::keys::{Key, StandIn};
 use crate::replica::attestation::{LineKind, Note};
+use crate::{IssuerError, build};
 
 /// The limit on a proposal's file. It has room for two versions of the largest bundle, if neither can be compressed.
 pub const MAX_PROPOSAL_FILE_BYTES: u64 = 400_000_000;
@@ -30,6 +33,8 @@ pub struct ReleaseProposal {
     pub(crate) terms: Terms,
     pub(crate) payloads: Vec<Payload>,
     pub(super) tally: Tally,
+    /// `None` if an earlier program wrote the file last.
+    sealing: Option<Sealing>,
     trust: Trust,
     release: Unapproved,
     bundle: Bytes,
@@ -68,27 +73,51 @@ pub(crate) struct Payload {
     pub merkle_cap: Option<Bytes>,
 }
 
-/// What the approvers have added.
+/// Asks approvers to seal their parts.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Tally {
-    /// By the approvers' places. There are never more than the threshold.
-    pub parts: BTreeMap<u8, Part>,
-    pub signature: Option<Vec<u8>>,
+struct Sealing {
+    stand_in: Option<StandIn>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Part {
-    pub approval: Approval,
-    pub commitments: SigningCommitments,
-    /// It can be made only once every signer has committed, and fits only those commitments.
-    pub signature: Option<SignatureShare>,
-}
-
-/// A proposal that its panel has signed.
+/// A proposal that enough approvers have signed.
 pub struct Approved<'a> {
     pub(crate) proposal: &'a ReleaseProposal,
-    pub(crate) statement: Unstamped,
-    pub(crate) approvals: Vec<Approval>,
+}
+
+impl Approved<'_> {
+    pub(crate) fn approvals(&self) -> Vec<Approval> {
+        self.proposal.tally.parts.values().map(|it| it.approval.clone()).collect()
+    }
+
+    /// Completes the panel's signature. `opener` finds this machine's key among those that a part is sealed to.
+    pub(crate) fn statement(
+        &self,
+        opener: impl Fn(&[PublicKey]) -> crate::Result<Option<Key>>,
+    ) -> crate::Result<Unstamped> {
+        let ReleaseProposal { terms, release, tally, .. } = self.proposal;
+        let refusal = |cause| IssuerError::StaleRelease { class: release.class.clone(), cause };
+        let changed = || refusal("it was changed after an approver signed it, or a part is wrong. Propose it again");
+        let keyless = || {
+            refusal(
+                "its approvals are sealed to keys that this machine lacks, as in another fleet or after a rotation. \
+                 Submit it on the machine that proposed it, or propose it again here",
+            )
+        };
+        let (mut tally, mut last) = (tally.clone(), None::<Key>);
+        for part in tally.parts.values_mut() {
+            let Some(sealed) = part.sealed.take() else { continue };
+            let readers = Vec::from_iter(sealed.readers());
+            let key = match last.take().filter(|key| readers.contains(&key.public())) {
+                Some(key) => key,
+                None => opener(&readers)?.ok_or_else(keyless)?,
+            };
+            part.signature = Some(sealed.open(last.insert(key), terms)?.ok_or_else(changed)?);
+        }
+        if tally.signature.is_none() {
+            tally.join(release).map_err(|_| changed())?;
+        }
+        Ok(release.signed(tally.signature.as_ref().and_then(|bytes| bytes.as_array()).ok_or_else(changed)?)?)
+    }
 }
 
 /// Payloads by their hashes.
@@ -109,8 +138,13 @@ impl build::Shelf for Carried {
 }
 
 impl ReleaseProposal {
-    pub(crate) fn new(terms: Terms, payloads: Vec<Payload>) -> Result<Self> {
+    pub(crate) fn new(terms: Terms, payloads: Vec<Payload>, stand_in: Option<StandIn>) -> Result<Self> {
         let trust = Trust::from_roots(terms.roots.clone())?;
+        let is_vouched_for = |it: &StandIn| submitters(&trust).any(|key| it.is_for(key, trust.fleet()));
+        require(
+            stand_in.as_ref().is_none_or(is_vouched_for),
+            "it asks for approvals under a key that is not the issuer's",
+        )?;
         let release = Unapproved::new(&terms.body, &trust, terms.mtu)?;
         require(release.repeats.is_none() && release.lineage.restates.is_none(), "it passes for an earlier decision")?;
         require(release.rollout.is_none(), "it stages a second bundle, which approvers are not shown")?;
@@ -128,7 +162,16 @@ impl ReleaseProposal {
             )?;
         }
         let present = present.map(|release| Present { bundle: build::bundle_of(&release, &carried), release });
-        Ok(Self { terms, payloads, tally: Tally::default(), trust, release, bundle, present })
+        Ok(Self {
+            terms,
+            payloads,
+            tally: Tally::default(),
+            sealing: Some(Sealing { stand_in }),
+            trust,
+            release,
+            bundle,
+            present,
+        })
     }
 
     /// Reads and checks what [`Self::to_text`] wrote.
@@ -136,8 +179,11 @@ impl ReleaseProposal {
         let body = armour::unwrap(LABEL, text)?;
         let (head, payloads): (&[u8], [Option<Payload>; MAX_PAYLOADS]) = decode(&body)?;
         require(head.len() <= MAX_TERMS_BYTES, "it has over 8 MB besides its payloads")?;
-        let (terms, tally): (Terms, Tally) = decode(head)?;
-        let proposal = Self { tally, ..Self::new(terms, payloads.into_iter().flatten().collect())? };
+        let ((terms, tally), rest): ((Terms, Tally), Option<(Sealing, SealedParts)>) = decode_extended(head)?;
+        let (sealing, sealed) = rest.unzip();
+        let (tally, stand_in) =
+            (tally.with_sealed(sealed.unwrap_or_default()), sealing.clone().and_then(|it| it.stand_in));
+        let proposal = Self { tally, sealing, ..Self::new(terms, payloads.into_iter().flatten().collect(), stand_in)? };
         proposal.check_parts(&proposal.tally)?;
         let is_sound = proposal.tally.signature.is_none() || proposal.approved().is_ok();
         require(is_sound, "the panel's signature on it is wrong")?;
@@ -156,8 +202,21 @@ impl ReleaseProposal {
     /// The file's text.
     pub fn to_text(&self) -> String {
         let payloads: [_; MAX_PAYLOADS] = std::array::from_fn(|place| self.payloads.get(place));
-        let body = encode(&(encode(&(&self.terms, &self.tally)), payloads));
+        let (mut head, sealed) = (encode(&(&self.terms, &self.tally)), self.tally.sealed());
+        if self.sealing.is_some() || !sealed.is_empty() {
+            head.extend(encode(&(self.sealing.clone().unwrap_or_default(), sealed)));
+        }
+        let body = encode(&(head, payloads));
         armour::wrap(LABEL, "To see what this proposes, run: driftcast approve THIS_FILE", &body)
+    }
+
+    pub(super) fn join_open_parts(&mut self) -> Result<()> {
+        self.tally.join(&self.release)
+    }
+
+    pub(super) fn seal(&self) -> Result<Seal> {
+        let sealing = self.sealing.as_ref().ok_or(ApprovalError::TakesNoSeal)?;
+        Ok(Seal::new(&self.terms, &self.trust, sealing.stand_in.as_ref()))
     }
 
     /// The fleet's roots.
@@ -175,7 +234,7 @@ impl ReleaseProposal {
         &self.bundle
     }
 
-    /// What the file calls it. Nobody signs this, so the issuer checks it before the log repeats it.
+    /// What the file calls it. The panel's signature does not cover this, so the issuer checks it before the log repeats it.
     pub fn kind(&self) -> LineKind {
         if self.terms.is_rollback { LineKind::Rollback } else { LineKind::Publication }
     }
@@ -218,7 +277,7 @@ impl ReleaseProposal {
 
     /// Those of them to whom the file has yet to come back.
     pub fn awaited(&self) -> Vec<String> {
-        let unsigned = self.tally.parts.iter().filter(|(_, part)| part.signature.is_none());
+        let unsigned = self.tally.parts.iter().filter(|(_, part)| !part.is_signed());
         self.release.panel().names(unsigned.map(|(place, _)| *place))
     }
 
@@ -229,11 +288,13 @@ impl ReleaseProposal {
 
     /// It fails until enough approvers have signed.
     pub fn approved(&self) -> Result<Approved<'_>> {
-        let (Tally { parts, signature }, need) = (&self.tally, self.release.panel().threshold);
-        let have = parts.len() - self.awaited().len();
-        let signature = signature.as_ref().and_then(|bytes| bytes.as_array()).filter(|_| have == usize::from(need));
-        let statement = self.release.signed(signature.ok_or(ApprovalError::NotApproved { have, need })?)?;
-        Ok(Approved { proposal: self, statement, approvals: parts.values().map(|it| it.approval.clone()).collect() })
+        if !self.tally.is_complete(&self.release) {
+            return Err(ApprovalError::NotApproved { have: self.tally.signed(), need: self.release.panel().threshold });
+        }
+        if let Some(signature) = &self.tally.signature {
+            self.release.signed(signature.as_array().ok_or(ApprovalError::Damaged)?)?;
+        }
+        Ok(Approved { proposal: self })
     }
 }
 

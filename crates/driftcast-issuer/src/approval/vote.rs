@@ -3,14 +3,15 @@
 //! Whoever sees a few signatures that used one nonce can work out the share. So a nonce exists only in a [`Vote`], which
 //! cannot be copied or saved, and which signing consumes. No file holds it, so no restored backup can bring it back.
 
-use std::collections::BTreeMap;
-
-use frost_ed25519::round1::{self, SigningCommitments, SigningNonces};
-use frost_ed25519::{Identifier, SigningPackage, round2};
+use frost_ed25519::round1::{self, SigningNonces};
+use frost_ed25519::{SigningPackage, round2};
+use rand_chacha::ChaCha20Rng;
 use zeroize::Zeroizing;
 
-use super::proposal::{Part, ReleaseProposal, Tally};
-use super::share::{self, Share, identifier};
+use super::proposal::ReleaseProposal;
+use super::seal::Seal;
+use super::share::{self, Share};
+use super::tally::{Part, Tally};
 use super::{ApprovalError, Result};
 use crate::Entropy;
 use crate::keys::Key;
@@ -22,6 +23,8 @@ pub struct Vote {
     /// What the approver was shown. Nothing else is ever signed, whatever file comes back.
     message: Vec<u8>,
     part: Part,
+    /// It is fixed with the message, so a file that comes back cannot ask for an open part.
+    seal: Option<(Seal, ChaCha20Rng)>,
 }
 
 /// The approvals in a proposal, as an approver left them on signing. They hold no secret, so they can be kept, and put
@@ -45,16 +48,23 @@ impl Vote {
     ///
     /// A vote that they entered earlier has lost its nonce, so it is taken out, with the signatures that counted on it.
     pub fn new(proposal: &mut ReleaseProposal, key: &Key, share: Share, entropy: Entropy<'_>) -> Result<Self> {
+        let seal = Some((proposal.seal()?, share::rng(entropy)));
+        Ok(Self { seal, ..Self::unsealed(proposal, key, share, entropy)? })
+    }
+
+    /// As [`Self::new`], for an earlier program. If no part is sealed, whoever has the file can deliver the release.
+    pub fn unsealed(proposal: &mut ReleaseProposal, key: &Key, share: Share, entropy: Entropy<'_>) -> Result<Self> {
         let (approval, message) = (proposal.release().approve(proposal.note(), key)?, proposal.release().message());
         if proposal.tally.parts.remove(&approval.place).is_some() {
-            proposal.tally.parts.retain(|_, part| part.signature.is_none());
+            proposal.tally.parts.retain(|_, part| !part.is_signed());
         }
         let (nonces, commitments) = round1::commit(share.secret.signing_share(), &mut share::rng(entropy));
         Ok(Self {
             share,
             nonces: Zeroizing::new(nonces),
             message,
-            part: Part { approval, commitments, signature: None },
+            part: Part { approval, commitments, signature: None, sealed: None },
+            seal: None,
         })
     }
 
@@ -74,52 +84,44 @@ impl Vote {
         Ok(if proposal.tally.parts.len() == threshold { Progress::Ready } else { progress })
     }
 
-    /// Adds this approver's part of the signature. The last to do so joins the parts.
+    /// Adds this approver's part of the signature. If none is sealed, the last to do so joins the parts.
     pub fn sign(self, proposal: &mut ReleaseProposal) -> Result<SignedParts> {
         self.enter(proposal)?;
-        let tally = &mut proposal.tally;
-        let package = SigningPackage::new(commitments(tally), &self.message);
-        let signature = Some(round2::sign(&package, &self.nonces, &self.share.secret)?);
-        tally.parts.insert(self.part.approval.place, Part { signature, ..self.part });
-        join_if_complete(tally, &self.message, &self.share)?;
-        Ok(SignedParts(tally.clone()))
+        let package = SigningPackage::new(proposal.tally.commitments(), &self.message);
+        let signature = round2::sign(&package, &self.nonces, &self.share.secret)?;
+        let part = match self.seal {
+            Some((seal, mut rng)) => Part { sealed: Some(seal.close(signature, &mut rng)), ..self.part },
+            None => Part { signature: Some(signature), ..self.part },
+        };
+        proposal.tally.parts.insert(part.approval.place, part);
+        proposal.join_open_parts()?;
+        Ok(SignedParts(proposal.tally.clone()))
     }
 }
 
 impl SignedParts {
-    /// Whether they are of use to this copy. A whole signature fits any, and a part only the commitments it was made for.
+    /// Whether they are of use to this copy. A whole set fits any, and a part only the commitments it was made for.
     pub fn fit(&self, proposal: &ReleaseProposal) -> bool {
         proposal.check_parts(&self.0).is_ok()
-            && (self.0.signature.is_some() || commitments(&self.0) == commitments(&proposal.tally))
+            && (self.0.is_complete(proposal.release()) || self.0.commitments() == proposal.tally.commitments())
     }
 
     /// Adds those that fit and that the copy lacks, and returns whether there were any. It signs nothing.
-    pub fn put_back(&self, proposal: &mut ReleaseProposal, share: &Share) -> Result<bool> {
+    pub fn put_back(&self, proposal: &mut ReleaseProposal) -> Result<bool> {
         if proposal.approved().is_ok() || !self.fit(proposal) {
             return Ok(false);
         }
-        if self.0.signature.is_some() {
+        if self.0.is_complete(proposal.release()) {
             proposal.tally = self.0.clone();
             return proposal.approved().map(|_| true);
         }
-        let (awaited, message) = (proposal.awaited(), proposal.release().message());
+        let awaited = proposal.awaited();
         for (part, kept) in proposal.tally.parts.values_mut().zip(self.0.parts.values()) {
-            part.signature = part.signature.or(kept.signature);
+            if !part.is_signed() {
+                part.clone_from(kept);
+            }
         }
-        join_if_complete(&mut proposal.tally, &message, share)?;
+        proposal.join_open_parts()?;
         Ok(proposal.approved().is_ok() || proposal.awaited() != awaited)
     }
-}
-
-fn commitments(tally: &Tally) -> BTreeMap<Identifier, SigningCommitments> {
-    tally.parts.iter().map(|(place, part)| (identifier(*place), part.commitments)).collect()
-}
-
-fn join_if_complete(tally: &mut Tally, message: &[u8], share: &Share) -> Result<()> {
-    let signed = tally.parts.iter().map(|(place, part)| Some((identifier(*place), part.signature?)));
-    if let Some(all) = signed.collect::<Option<BTreeMap<_, _>>>() {
-        let package = SigningPackage::new(commitments(tally), message);
-        tally.signature = Some(frost_ed25519::aggregate(&package, &all, &share.public)?.serialize()?);
-    }
-    Ok(())
 }

@@ -7,6 +7,7 @@ mod encrypted;
 mod new;
 mod prompt;
 mod sealing;
+mod stand_in;
 mod token;
 mod uri;
 
@@ -24,6 +25,7 @@ use crate::{Entropy, IssuerError, Result, files};
 use encrypted::Encrypted;
 pub use new::NewKeys;
 pub(crate) use sealing::seal;
+pub(crate) use stand_in::StandIn;
 use uri::Uri;
 
 /// The limit on the file of a key, a passphrase or a PIN.

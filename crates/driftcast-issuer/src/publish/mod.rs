@@ -3,6 +3,7 @@
 pub mod advice;
 mod draft;
 pub mod guard;
+mod openers;
 pub(crate) mod panels;
 pub(crate) mod permit;
 pub(crate) mod rollout;

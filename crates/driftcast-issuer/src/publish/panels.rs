@@ -1,11 +1,11 @@
-//! Deciding a class that a panel must approve. Proposing writes nothing, so waiting holds nothing up. Submitting commits
+//! Deciding a class that a panel must approve. Proposing changes no state, so waiting holds nothing up. Submitting commits
 //! the release only if it still replaces all that the class has.
 
 use driftcast_format::statement::{Release, Trust};
 use driftcast_format::{Bytes, ClassName, sha256};
 
 use super::permit::{Intent, authorise};
-use super::{Content, Decision, Publication, routine};
+use super::{Content, Decision, Publication, openers, routine};
 use crate::approval::{ApprovalError, Approved, Payload, ReleaseProposal, Terms};
 use crate::build::stage::Stage;
 use crate::build::{Added, Shelf as _};
@@ -60,7 +60,7 @@ pub(crate) fn propose(
         patch_bytes: built.patch_bytes,
         memory: built.memory,
     };
-    ReleaseProposal::new(terms, payloads)
+    ReleaseProposal::new(terms, payloads, openers::stand_in(machine, &ledger.trust)?)
 }
 
 /// The ledger as it will be once the newest root of `next` is accepted, as far as a panel's class is concerned.
@@ -74,11 +74,10 @@ fn after_rotation(machine: &Machine, next: &Trust) -> Result<Ledger> {
     machine.verify(state)
 }
 
-pub(crate) fn submit(
-    machine: &Machine,
-    Approved { proposal, statement, approvals }: Approved<'_>,
-) -> Result<Publication> {
+pub(crate) fn submit(machine: &Machine, approved: Approved<'_>) -> Result<Publication> {
+    let (proposal, approvals) = (approved.proposal, approved.approvals());
     let (trust, terms) = (proposal.trust(), &proposal.terms);
+    let statement = approved.statement(|readers| openers::find(machine, trust, readers))?;
     let release = trust.verify_release(&stamp(statement, trust.root().stamp_bits)?)?;
     trust.approvers(&release, proposal.note(), &approvals)?;
     let (class, mark, mut made) = (&release.class, Mark::from(&*release), None::<Publication>);
@@ -141,7 +140,7 @@ fn check(machine: &Machine, ledger: &Ledger, proposal: &ReleaseProposal, release
     if !is_replaced(ledger.state.history(class)) && !is_replaced(&void::history_without(ledger, class)) {
         return stale("it would undo a decision that was made since it was proposed. Propose it again");
     }
-    // Nobody signs the list of restores, so it can only tell against a proposal.
+    // Only sealed parts vouch for the list of restores, so the release must show a restore too.
     if restores.may_lack_release(class)
         && !(proposal.is_blind() && proposal.terms.restores.is_superset(&restores.found))
     {
@@ -152,7 +151,7 @@ fn check(machine: &Machine, ledger: &Ledger, proposal: &ReleaseProposal, release
     if mark.is_urgent() { Ok(()) } else { routine::check(machine, ledger, class, signer, &content) }
 }
 
-/// Nobody signs a proposal's kind, so it is a rollback only if `shelf` has a release to which it goes back. A list of
+/// Approvers are not shown a proposal's kind, so it is a rollback only if `shelf` has a release to which it goes back. A list of
 /// releases that is out of reach must not hold up a revocation, which is then logged as a publication.
 fn checked_kind(proposal: &ReleaseProposal, shelf: &Shelf<'_>) -> Result<LineKind> {
     let new = proposal.release();

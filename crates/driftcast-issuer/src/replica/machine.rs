@@ -361,7 +361,7 @@ impl Machine {
             }
             None => !is_spare_sound && !is_migrated,
         };
-        if is_restored && stores.remote.is_some() && !is_spare_sound {
+        if is_restored && !is_spare_sound {
             state.restores.notice_another(self.run);
         } else if is_restored {
             state.restores.notice();

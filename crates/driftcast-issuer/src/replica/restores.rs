@@ -45,8 +45,8 @@ impl Restores {
         self.notice_up_to(1, new_id());
     }
 
-    /// As [`Self::notice`], where another machine may have answered the earlier restore unheard. A `run` of the program
-    /// that tries a write again finds the same restore again.
+    /// As [`Self::notice`], where the earlier restore may have been answered unheard: by another machine, or since the
+    /// backup was made. A `run` of the program that tries a write again finds the same restore again.
     pub fn notice_another(&mut self, run: u64) {
         self.notice_up_to(MAX_UNANSWERED, run);
     }

@@ -20,6 +20,7 @@ pub(super) fn next(ledger: &Ledger, twins: &[Trust], change: &Change, own: Publi
     if change.delegate.iter().any(|listed| listed.classes.is_empty()) {
         return Err(IssuerError::NoClasses);
     }
+    refuse_panels_key(&ledger.trust, twins, change)?;
     let others = others(&ledger.trust, twins, change);
     let approved: BTreeSet<_> = others.iter().filter(|it| it.panel().is_some()).flat_map(|it| &it.classes).collect();
     let delegated = others.iter().filter(|it| it.is_delegated()).flat_map(|it| &it.classes);
@@ -41,6 +42,19 @@ pub(super) fn next(ledger: &Ledger, twins: &[Trust], change: &Change, own: Publi
     Ok(classes.chunks(MAX_CLASSES).map(entry).chain(others).collect())
 }
 
+/// Approvers sign only releases, and only as a panel. In any other role, their key would leave nobody who can sign.
+fn refuse_panels_key(trust: &Trust, twins: &[Trust], change: &Change) -> Result<()> {
+    let ever = || [trust].into_iter().chain(twins).flat_map(ever_listed).chain(&change.delegate);
+    let is_panels = |key: &PublicKey| ever().any(|listed| listed.key == *key && listed.panel().is_some());
+    let delegates = change.delegate.iter().filter(|listed| listed.panel().is_none()).map(|listed| listed.key);
+    let misused = delegates.chain(change.add_root_keys.iter().copied()).find(is_panels);
+    misused.map_or(Ok(()), |key| Err(IssuerError::PanelsKey(hex::encode(key.0))))
+}
+
+fn ever_listed(trust: &Trust) -> impl Iterator<Item = &ReleaseKey> {
+    (1..=trust.epoch()).filter_map(|epoch| trust.root_at(epoch).ok()).flat_map(|it| &it.release_keys)
+}
+
 /// `None` if the issuer's key may sign every class.
 fn own_classes(root: &RootBody) -> Option<BTreeSet<&ClassName>> {
     let own = root.release_keys.iter().filter(|listed| listed.holder == Holder::Issuer);
@@ -49,8 +63,8 @@ fn own_classes(root: &RootBody) -> Option<BTreeSet<&ClassName>> {
 
 /// The delegates and the panels. A panel that is named for a class takes it from any other panel.
 fn others(trust: &Trust, twins: &[Trust], change: &Change) -> Vec<ReleaseKey> {
-    let ever = || (1..=trust.epoch()).filter_map(|epoch| trust.root_at(epoch).ok()).flat_map(|it| &it.release_keys);
-    let is_forgotten = |listed: &&ReleaseKey| listed.panel().is_some() && ever().all(|own| own.key != listed.key);
+    let is_forgotten =
+        |listed: &&ReleaseKey| listed.panel().is_some() && ever_listed(trust).all(|own| own.key != listed.key);
     let forgotten = twins.iter().flat_map(|twin| &twin.root().release_keys).filter(is_forgotten);
     let stays = |old: &&ReleaseKey| {
         let is_redefined = change.delegate.iter().any(|listed| listed.key == old.key);

@@ -2,4 +2,5 @@
 
 mod proposals;
 mod roots;
+mod sealing;
 mod signing;
