@@ -11,6 +11,22 @@ import re
 import sys
 
 EMPTY = 'e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855'; INF = float('inf')
+REFUSALS = {'I6': 'I6 a delta bundle or a change of roots is refused', 'H10': 'H10 I5 a bundle over 100 MB is refused', 'K11': 'K11 a delegate signs only its classes', 'K12': 'K12 the proof of work has a limit',
+            'K9': 'K9 a dry revoke changes nothing', 'R11': 'R11 a panel has no rollout', 'K4': 'K4 no root without the root key'}
+DRILLS = {  # the claim, its test, and a lie
+    'floor': ('D6 T6 a floorless device waits, and recovers beside a gateway', lambda e: e['state'] == ['waiting', None] and not e['files'] and e['took'] and e['took'] < 90, dict(files=['ping'])),
+    'dual': ('L4 [::] reaches an IPv4 peer', lambda e: e['ok'], dict(ok=False)),
+    'adopt': ('D7 an adopted copy keeps its bundles', lambda e: e['rc'] == 0 and e['after']['ping'] == e['before']['ping'] and e['files'] == ['ping'], dict(files=[])),
+    'junk': ('B8 H3 junk costs no signature check or log line', lambda e: e['heard'] > 1000 and not e['checks'] and not e['logged'] and e['before'] == e['after'], dict(checks=1)),
+    'config': ('C15 the command line beats the config, whose paths start at its directory', lambda e: (e['relative'], e['overridden']) == ('stopped', 'running'), dict(overridden='stopped')),
+    'newer': ('D13 U1 a newer format is refused and kept', lambda e: set(e['rcs']) == {1} and e['kept'], dict(kept=False)),
+    'absent': ('L3 an absent interface is down until it comes', lambda e: e['before'] == [False] and e['after'], dict(before=[True])),
+    'mirror': ('M3 M4 M5 a wrong certificate, a redirect and a 404 are refused and named', lambda e: e['words'] in e['said'] and not e['files'], dict(said='')),
+    'battery': ('L7 a battery device fetches no other class', lambda e: e['has'] and e['stored'] < 100e3, dict(stored=1e6)),
+    'peers': ('G5 a dead peer costs a truck with two no time', lambda e: e['took'] and e['took'] < 15, dict(took=None)),
+    'own': ('L13 a budget pays for no routine bundle of another class', lambda e: e['bytes'] < 50e3, dict(bytes=200e3)),
+    'confirm': ('G4 confirm=15m passes a max-age of 16 minutes', lambda e: (e['got']['confirmed_age_s'] if e['got']['confirmed_age_s'] is not None else INF) < 960, dict(got=dict(confirmed_age_s=None))),
+    'date': ('R7 a truck needs no link on the date', lambda e: e['late'] is not None and 0 <= e['late'] < 15, dict(late=None))}
 def check(E):
     bad, n = collections.defaultdict(list), collections.Counter()
     def claim(name, ok, e, why=''):
@@ -377,6 +393,40 @@ def check(E):
             if ok and mine and e['why'] == 'fleet' and K['hook'][-1]['t'] > e['t'] and (e['got']['hooks'].get(c) or {}).get('state') in ('succeeded', None): claim('C12 the last hook is for the newest', mine[-1]['sha'] == ('-' if r['retires'] else r['sha256']), e, (c, w, mine[-1]))
             newest = max((a for a in acked if a['c'] == c and a['t1'] < e['t']), key=lambda a: a['got']['version'], default=None)
             if newest and e['why'] == 'fleet': claim('I18 B3 the fleet ends on the last decision', (l['sha256'], l['issued_unix_ms']) == (newest['got']['sha256'], newest['got']['issued_unix_ms']) or (c, w) not in ack and (l['issued_unix_ms'] >= newest['got']['issued_unix_ms'] or skews), e, (c, l, newest))
+    # ---- clocks, disks and upgrades, as status shows them
+    for e in K['status']:
+        d, g = e['d'], e['got']
+        if not g or during(d, ('wipe', 'restore', 'floor', 'power'), e['t0'], e['t1']): continue
+        active = {c: s for c, s in g['classes'].items() if s['version'] in rel[c]}; error = [x for x in K['clock'] if x['d'] == d and x['t'] < e['t0']][-1:]
+        if g['clock'] in ('slow', 'unknown'): claim('T4 ages are unknown while the clock is slow', all(s['age_s'] is None and s['confirmed_age_s'] is None for s in active.values()), e)
+        if g['clock'] == 'slow': claim('T4 only a slow clock is called slow', wrong(d, e['t1'], -1) or skew(e['t1'], 1) > 60, e)
+        if error and error[0]['error'] < 0 and not skews: claim('T5 a clock that steps back lowers no age', all(s['age_s'] is None or e['t0'] - born(rel[c][s['version']]) - .02 <= s['age_s'] for c, s in active.items()), e)
+        if g['storage_trouble']: claim('D9 storage trouble needs a bad disk', during(d, ('full', 'damage', 'cache'), e['t0'] - 60, e['t1']), e, g['storage_trouble'])
+        for c, s in active.items():
+            if (s.get('rollout') or {}).get('state') == 'blocked': claim('R9 a stage is blocked only for lack of room', enrol[d]['cap'] < 60 or during(d, ('full',), e['t0'] - 60, e['t1']), e, (c, s))
+    statuses = collections.defaultdict(list)
+    for e in K['status']:
+        if e['got']: statuses[e['d']].append(e)
+    for f in K['healed']:
+        name = {'full': 'D9 a full disk costs no active bundle', 'upgrade': 'U1 U3 another program keeps each bundle', 'swap': 'U1 U3 another program keeps each bundle'}.get(f['kind']); d = f['d']
+        a, b = [e for e in statuses[d] if e['t1'] < f['t0']][-1:], [e for e in statuses[d] if e['t0'] > f['t']][:1]
+        if name and a and b and not floorless(d, b[0]['t1']) and not during(d, ('wipe', 'restore', 'damage', 'reload'), a[0]['t0'] - 5, b[0]['t1']) and not earlier(d, a[0]['t0'], b[0]['t1']):
+            for c, s in a[0]['got']['classes'].items():
+                if s['version']: x = b[0]['got']['classes'].get(c, {}); claim(name, (x.get('version') or 0) >= s['version'] or x.get('state') == 'retired' or rel[c].get(general(c, x.get('newest_version')), {}).get('retires'), b[0], (c, s, x))
+    for e in K['memory']: claim('D10 32 MB are enough', e['bytes'] <= 32e6, e)
+    for e in K['approved']:
+        claim('A6 approve shows the note', e['note'] in e['shown'], e)
+        for x in K['ilog']:
+            if x['t1'] < e['t']: claim('A5 a proposal publishes nothing before submit', all(l.get('note') != e['note'] for l in x['lines']), e)
+    for e in K['coverage']:
+        for x in e['rows'] if e['final'] and not skews else ():
+            if x.get('since') is not None and x['version'] in rel[x['c']]: claim('V5 the report counts from publication', e['t0'] - 2 <= born(rel[x['c']][x['version']]) + x['since'] <= e['t1'] + 2, e, x)
+    # ---- a small revocation in a quiet fleet. "At once" is 15 s here, for a busy machine; a reader of static files polls every 3 s
+    for e in K['ping']:
+        d = e['d']; name = 'G6 a restarted gateway reaches its trucks' if e['why'] == 'restart' else 'T1 no clock blocks a release' if d[0] == 'w' else 'I1 a linked gateway is current within seconds' if d[0] == 'g' else 'M2 a reader hears at its next poll' if d[0] in 'hx' else 'G1 G4 a guest gets a release at once' if d[0] in 'ij' else 'B11 L2 relays pass a revocation on'
+        claim(name, e['took'] is not None and e['took'] < (25 if e['why'] == 'restart' else 15), e)
+    for e in K['refused']: claim(REFUSALS[e['kind']], (e['rc'] == 0 if e['kind'] == 'K9' else e['rc'] in (1, 2) and e['err'].strip()) and e['before'] == e['after'], e, e['err'])
+    for e in K['drill']: name, test, _ = DRILLS[e['what']]; claim(name, test(e), e)
     return bad, n
 def doctor(E, base):
     decides = [e for e in E if e['k'] == 'decide']
@@ -421,6 +471,20 @@ def doctor(E, base):
     def unname(F): pick(F, lambda e: e['k'] == 'decide' and e['op'] == 'rollback' and e['rc'] == 0 and e['undo'] and not e['earlier']).update(urgent=False, undo=[])
     lies.update({'I10 a rollback undoes only the revocations that were chosen': unname, 'I4 I9 a mistake is refused': lambda F: pick(F, kind('mistake', kind='I4')).update(rc=0),
             'C3 C9 faults has each class that is not in force': lambda F: [e['got'].update(faults={}) for e in F if e['k'] == 'status' and e['got']]})
+    def status(F, test): return pick(F, lambda e: e['k'] == 'status' and e['got'] and test(e) and e['got']['classes'].get('rev', {}).get('version'))['got']
+    def after(F, *kinds):
+        for f in [pick(faults, lambda f: f['kind'] in kinds and f['d'] not in 'ABM' or None)] and [f for f in faults if f['kind'] in kinds]:
+            for e in [e for e in F if e['k'] == 'status' and e['got'] and e['d'] == f['d'] and e['t0'] > f['t']][:1]: [s.update(version=None, state='fetching') for s in e['got']['classes'].values()]
+    def slow(d): return lambda F: pick(F, lambda e: e['k'] == 'ping' and e['d'] == d and e['why'] == 'quiet' and e['took'] is not None and e['took'] < 15).update(took=None)
+    lies.update({name: lambda F, what=what, lie=lie: pick(F, kind('drill', what=what)).update(lie) for what, (name, _, lie) in DRILLS.items()})
+    lies.update({name: lambda F, k=k: pick(F, kind('refused', kind=k)).update(after=[]) for k, name in REFUSALS.items()})
+    lies.update({'T1 no clock blocks a release': slow('w0'), 'I1 a linked gateway is current within seconds': slow('g0'), 'M2 a reader hears at its next poll': slow('h1'), 'G1 G4 a guest gets a release at once': slow('i0'), 'B11 L2 relays pass a revocation on': slow('t5'),
+            'G6 a restarted gateway reaches its trucks': lambda F: pick(F, kind('ping', why='restart')).update(took=50), 'D10 32 MB are enough': lambda F: pick(F, kind('memory')).update(bytes=33e6),
+            'T4 ages are unknown while the clock is slow': lambda F: status(F, lambda e: e['got']['clock'] == 'slow')['classes']['rev'].update(age_s=1e9), 'T4 only a slow clock is called slow': lambda F: pick(F, shown, 0)['got'].update(clock='slow'),
+            'T5 a clock that steps back lowers no age': lambda F: status(F, lambda e: e['d'] == 'w0')['classes']['rev'].update(age_s=-1), 'D9 storage trouble needs a bad disk': lambda F: status(F, lambda e: e['d'] == 'off').update(storage_trouble='full'),
+            'R9 a stage is blocked only for lack of room': lambda F: rollout(F, 'outside', lambda e, ro: e['d'] == 'off')['rollout'].update(state='blocked'), 'D9 a full disk costs no active bundle': lambda F: after(F, 'full'), 'U1 U3 another program keeps each bundle': lambda F: after(F, 'swap', 'upgrade'),
+            'A6 approve shows the note': lambda F: pick(F, kind('approved')).update(shown=''), 'A5 a proposal publishes nothing before submit': lambda F: pick(F, kind('ilog'), 0)['lines'].append(dict(note=pick(F, kind('approved'), .999)['note'])),
+            'V5 the report counts from publication': lambda F: report(F, lambda x: x.get('since') is not None).update(since=1e4)})
     if ids := sys.argv[sys.argv.index('--doctor') + 1:]: lies = {k: v for k, v in lies.items() if k.split()[0] in ids}
     global tell
     def tell(name):

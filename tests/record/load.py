@@ -45,11 +45,11 @@ ap.add_argument('--many', action='store_true', help='40 classes with uneven traf
 ap.add_argument('--downgrade', action='store_true', help='with --old: two devices go back in round 2, and forward again in round 3'); ap.add_argument('--calm', type=float, default=8, help='the longest pause between two faults of the issuers'); ap.add_argument('--publishers', type=int, default=4); ap.add_argument('--beam-rate', default='2Mbit')
 ap.add_argument('--rollouts', type=float, default=.25, help='the share of routine publications that are staged or scheduled')
 ap.add_argument('--more', default='', help='faults to add: islow, ifast (issuers\' clocks), brestore (the bucket), rival, theft'); ap.add_argument('--less', default='', help='faults to leave out')
-ap.add_argument('--panel', action='store_true'); ap.add_argument('--opa', action='store_true'); ap.add_argument('--mixed', help='an earlier program: two devices stay on it, and six go back and forth')
+ap.add_argument('--no-web', action='store_true', help='no nginx: every reader uses --serve directly'); ap.add_argument('--mock-s3', action='store_true', help='s3.py in place of weed'); ap.add_argument('--no-drills', action='store_true'); ap.add_argument('--panel', action='store_true'); ap.add_argument('--opa', action='store_true'); ap.add_argument('--mixed', help='an earlier program: two devices stay on it, and six go back and forth')
 ap.add_argument('--old-runner', action='store_true', help='with --mixed, --bucket and --rollouts 0: the runner has the earlier program too')
 try: os.setsid()  # or the end of the shell that started this would hang up a paused daemon
 except OSError: pass
-A = ap.parse_args(); BIN = os.path.abspath(A.bin); OLD = A.old and os.path.abspath(A.old); FAULTS = set(f'{A.faults},{A.more}'.split(',')) - set(A.less.split(',') + ['swap'] * (not A.mixed) + ['opakill'] * (not A.opa) + (['snapshot'] if A.bucket else ['split', 'brestore'])); R = random.Random(A.seed)
+A = ap.parse_args(); MOCK = os.path.abspath(os.path.dirname(__file__) + '/s3.py'); BIN = os.path.abspath(A.bin); OLD = A.old and os.path.abspath(A.old); FAULTS = set(f'{A.faults},{A.more}'.split(',')) - set(A.less.split(',') + ['swap'] * (not A.mixed) + ['opakill'] * (not A.opa) + ['web'] * A.no_web + (['snapshot'] if A.bucket else ['split', 'brestore'])); R = random.Random(A.seed)
 ANCIENT = any(b'--stage' not in subprocess.check_output([x, 'issuer', 'publish', '--help']) for x in (A.mixed, A.old) if x)  # 3f2bd40, which knows no rollouts
 os.makedirs(A.out); os.chdir(A.out); os.mkdir('logs'); os.mkdir('in'); HERE = os.getcwd()
 ENV = {'PATH': os.environ['PATH'], 'RAYON_NUM_THREADS': '2'}; envs = {}; procs = []; now = time.time
@@ -82,13 +82,16 @@ def copy(a, b): shutil.rmtree(b, ignore_errors=True); subprocess.run(['cp', '-a'
 
 # ---- network: one bridge for wires, and one for each yard's radio
 sh('ip link set lo up; for b in wire y0 y1 y2; do ip link add $b type bridge mcast_snooping 0; ip link set $b up; done; ip addr add 10.9.0.1/24 dev wire; mount -t tmpfs -o ro none /dev/shm')  # without /dev/shm, libfaketime shares no semaphore
+offsets = {}
 def clock(name, error):
-    open(f'{name}.clock.new', 'w').write(f'{error:+}\n'); os.rename(f'{name}.clock.new', f'{name}.clock'); rec('clock', d=name, error=error)
+    offsets[name] = error; open(f'{name}.clock.new', 'w').write(f'{error:+}\n'); os.rename(f'{name}.clock.new', f'{name}.clock'); rec('clock', d=name, error=error)
     envs.setdefault(name, {}).update(LD_PRELOAD=glob.glob('/usr/lib/*/faketime/libfaketimeMT.so.1')[0], FAKETIME_TIMESTAMP_FILE=f'{HERE}/{name}.clock', FAKETIME_CACHE_DURATION='1', FAKETIME_DONT_FAKE_MONOTONIC='1', NO_FAKE_STAT='1')
 RELOADED = ('--link', '--class', '--group', '--check', '--hook')
 class Node:
     count = 1
     def __init__(s, name, kind, links, yard=None, flags=(), classes=None, cap=256):
+        classes = classes and classes + ['ping'] * ('ping' not in classes)
+        if A.no_web: links = [re.sub(r'https://.*ca\.pem', 'http://{g1}:8080/?wait=10m', l) for l in links]
         Node.count += 1; s.n = Node.count; s.name, s.kind, s.links, s.yard, s.flags, s.classes, s.cap = name, kind, links, yard, list(flags), classes, cap
         s.ip, s.p, s.busy, s.paused, s.gone = f'10.9.0.{s.n}', None, threading.Lock(), False, False; s.home = yard
         s.ns = subprocess.Popen(['unshare', '-n', 'sleep', '7200']); procs.append(s.ns)
@@ -96,15 +99,16 @@ class Node:
         sh(f'ip link add w{s.n} type veth peer name w netns {s.ns.pid}; ip link set w{s.n} master wire up; ip link add r{s.n} type veth peer name r netns {s.ns.pid}; ip link set r{s.n} up')
         s.inside(f'ip link set lo up; ip addr add {s.ip}/24 dev w; ip link set w up; echo 0 >/proc/sys/net/ipv6/conf/r/accept_dad; ip link set r up; nft add table inet f; nft add chain inet f i "{{ type filter hook input priority 0; }}"; nft add chain inet f o "{{ type filter hook output priority 0; }}"')
         s.budget = next((float(l.split('budget=')[1].split('MB')[0]) * 1e6 for l in links if 'budget=' in l), None); s.groups = GROUPS.get(name, R.choice(['', 'pq']) if name[0] == 'n' else ''); s.flags += [f'--group={g}' for g in s.groups]
-        if s.budget: s.inside('nft add table inet b; nft add counter inet b c; for x in "input sport" "output dport"; do set -- $x; nft add chain inet b $1 "{ type filter hook $1 priority 5; }"; nft add rule inet b $1 meta l4proto "{ tcp, udp }" th $2 "{ 7402, 8443 }" counter name c; done')  # the carrier's meter
+        if s.budget: s.inside('nft add table inet b; nft add counter inet b c; for x in "input sport" "output dport"; do set -- $x; nft add chain inet b $1 "{ type filter hook $1 priority 5; }"; nft add rule inet b $1 meta l4proto "{ tcp, udp }" th $2 "{ 7402, 8080, 8443 }" counter name c; done')  # the carrier's meter
         if name == 'c2': sh(f'ip link set w{s.n} gso_max_segs 1'); s.inside('nft add table inet m; nft add counter inet m c; nft add chain inet m i "{ type filter hook input priority 5; }"; nft add rule inet m i udp dport 7402 udp length gt 264 counter name c')  # frames above its mtu, with each burst cut up first
         if name in CLOCKED and 'clock' in FAULTS: clock(name, 0)
+        if name in ASTRAY: clock(name, ASTRAY[name])
         if kind == 'issuer' and {'islow', 'ifast'} & FAULTS: clock(name, 0)
         s.move(yard); s.cut(False); N[name] = s
     def inside(s, c): subprocess.run(['nsenter', '-t', str(s.ns.pid), '-n', 'sh', '-ec', c], check=True)
     def move(s, y): sh(f'ip link set r{s.n} ' + ('nomaster' if y is None else f'master y{y}'))
     def cut(s, on, served=8080):  # port 7500 is for newcomers, and is never cut
-        s.inside('nft flush table inet f; ' + ('nft add rule inet f i udp dport != 7500 drop; nft add rule inet f o udp sport != 7500 udp dport 7400-7403 drop; nft add rule inet f o udp sport 7402 drop; nft add rule inet f i tcp sport "{ 8443, 8403 }" drop; nft add rule inet f i tcp dport %d drop' % served if on else 'nft add rule inet f i meta l4proto udp numgen random mod 100 lt 2 drop'))
+        s.inside('nft flush table inet f; ' + ('nft add rule inet f i udp dport != 7500 drop; nft add rule inet f o udp sport != 7500 udp dport 7400-7403 drop; nft add rule inet f o udp sport 7402 drop; nft add rule inet f i tcp sport "{ 8080, 8443, 8403 }" drop; nft add rule inet f i tcp dport %d drop' % served if on else 'nft add rule inet f i meta l4proto udp numgen random mod 100 lt 2 drop'))
     def settings(s): return ['--storage-cap-mb', str(s.cap)] + [f'--class={c}' for c in s.classes or ()] + [f for f in s.flags if f.startswith(('--check', '--group'))]
     def enrol(s, trust='A/trust.json'):
         shutil.copy(trust, f'{s.name}.trust'); must('device', 'init', s.name, '--trust', f'{s.name}.trust', *s.settings())
@@ -140,11 +144,12 @@ def get(n, path, headers={}, timeout=8):
 CLASSES = {'rev': ('text', 60e3, 30), 'bans': ('text', 600e3, 14), 'opa': ('gzip', 400e3, 8), 'crl': ('pem', 300e3, 5), 'blob': ('noise', 50e3, 6),
            'zip': ('zip', 300e3, 2), 'xz': ('xz', 200e3, 2), 'big': ('noise', 8e6, 1.5), 'maps': ('text', 1e6, 3), 'tiny': ('text', 1500, 8)}
 GROUPS = dict(t0='p', t3='q', t4='p', c0='pq', h0='p', h1='q', i0='p', i2='q', j0='p', beam='q', off='p', x0='q'); CLOCKED = ['t1', 't5', 'i2', 'h1', 'j0']; OPAS = ['c0', 'x0', 'r0']; GUESTS = ['i0', 'i1', 'i2', 'i3']
+ASTRAY = dict(w0=-400 * 86400, w1=400 * 86400) if 'clock' in FAULTS else {}  # clocks that are wrong from first to last
 if A.small: del CLASSES['big']
 if A.many: CLASSES.update({f'k{i:02}': (['text', 'text', 'gzip', 'pem'][i % 4], [50e3, 70e3, 150e3][i % 3], 12 / (i + 1)) for i in range(40 - len(CLASSES))})
 TWINS = {'rev': 'rev.tmp', 'bans': 'canary', 'blob': 'blob2'} if A.twins else {}  # these get the same files, a moment later
 CLASSES.update({t: CLASSES[c][:2] + (0,) for c, t in TWINS.items()})
-CLASSES.update({c: ('text', 40e3, 7) for c in PANEL}, **{c: ('policy', 30e3, 12) for c in POLICIES}, dis=('text', 20e3, 0))
+CLASSES.update({c: ('text', 40e3, 7) for c in PANEL}, **{c: ('policy', 30e3, 12) for c in POLICIES}, dis=('text', 20e3, 0), ping=('text', 200, 0), bulk=('noise', 200e3, 0))
 HOOKED = ['rev', 'opa', 'blob']; N = {}
 class Feed:
     def __init__(s, c): s.c, (s.form, s.size, s.weight), s.r, s.lock, s.past, s.versions = c, CLASSES[c], random.Random(f'{A.seed}{c}'), threading.Lock(), [], []; s.rows = s.fresh(s.size); s.staged = s.pending = False
@@ -210,13 +215,14 @@ def by_panel(d, op, c, args, flags, i, kill):
         if p['rc']: return end(p, 'approve')
         if first.wait(60): return failed()
     finally: first.kill(); first.wait()
-    p = cli('issuer', 'submit', d, file, '--json', *store, kill_after=kill)
+    rec('approved', c=c, note=f'n{i}', shown=open(file + '.log').read()[:1500]); p = cli('issuer', 'submit', d, file, '--json', *store, kill_after=kill)
     if approved and x > .8: old = r.choice(approved); q = cli('issuer', 'submit', d, old[0], '--json'); rec('resubmit', m=d, c=old[1], version=old[2], got=parsed(q), **q)
     if p['rc'] == 0: approved.append((file, c, json.loads(p['out'])['version']))
     return end(p, 'submit')
 def decide(m, c, op='publish', urgent=False, body=None, target=None, kill=None, dry=False, alone=False, stage=(), date=None, meanwhile=None, undo=()):
     f, i = FEEDS[c], next(serial); flags = ['--json'] + ['--urgent'] * urgent + ['--dry-run'] * dry + ['--without-store'] * alone + [f'--stage={x}' for x in stage] + [f'--note=n{i}'] * (m != 'CI' or not A.old_runner); facts = {}
     if undo: flags += ['--undo', ','.join(map(str, undo))]
+    if date and offsets.get(m, 0) > 0: date += offsets[m] + 3600 * (offsets[m] > 5)  # an operator reads the date off that machine's clock, which refuses one that it has passed
     if date: flags += ['--not-before', time.strftime('%Y-%m-%dT%H:%M:%SZ', time.gmtime(date))]; dates.append(date)
     if op == 'publish':
         body = f.next() if body is None else body; late(f'in/{i}', body, meanwhile); args = [f'in/{i}', '--allow-shrink', '--allow-similar-class']; facts = dict(sha=sha(body), bytes=len(body), poison=body.startswith(b'POISON'))
@@ -283,17 +289,78 @@ def mistake(m):  # each must be refused, and the checker sees that the log never
     open('in/mistake', 'wb').write(body)
     if c == 'crl': c = 'dis'  # which is never retired
     with hold, using[m]: rec('mistake', m=m, kind=kind, c=c, want=want, **cli('issuer', 'publish', m, c, 'in/mistake', '--urgent', *flags))
+def oversize(): rec('oversize', d='c2', frames=int(subprocess.check_output(f"nsenter -t {N['c2'].ns.pid} -n nft reset counter inet m c".split(), text=True).split('packets')[1].split()[0]))  # since the last look
 def inspect(devices):  # once all agree
     def ask(n, port, method, path):
         h = http.client.HTTPConnection(n.ip, port, timeout=30); h.request(method, path); x = h.getresponse(); b = x.read(); h.close(); return dict(code=x.status, cache=x.getheader('cache-control'), bytes=len(b))
     for d in ('A', 'g2', 'c0', 'c2', 'i2', 'r0'): rec('probe', d=d, **next((x for i in range(4) if (x := ask(N[d], 7401, 'GET', '/ready'))['code'] == 200 or time.sleep(5)), dict(code=503)))
     n = R.choice(devices); rec('write', d=n.name, **ask(n, 7401, R.choice(['POST', 'PUT', 'DELETE']), R.choice(['/bundles/rev', '/status'])))
     for x in ('head', 'heartbeats'): rec('served', d='g1', name=x, **ask(N['g1'], 8080, 'GET', '/' + x))
-    rec('oversize', d='c2', frames=int(subprocess.check_output(f"nsenter -t {N['c2'].ns.pid} -n nft list counter inet m c".split(), text=True).split('packets')[1].split()[0]))
+    oversize()
     def having(words, places): return subprocess.run(['grep', '-RlsaF', '-f', '-', '--exclude-dir=payloads', *places], input=b'\n'.join(words), env=dict(ENV, LC_ALL='C'), stdout=subprocess.PIPE).stdout.decode().split()
     secrets = [json.load(open(k))['secret'] for k in ['root.key', 'maps.key', *glob.glob('A/keys/*.key')]]
     rec('leak', what='secret', found=having([x for k in secrets for x in (k.encode(), max(bytes.fromhex(k).split(b'\n'), key=len))], ['logs', 'www', 'parcel', 'log.jsonl', 'A/trust.json', 'g2', 'g2.floor', 's3']))
     rec('leak', what='address', found=having([n.ip.encode() + b':' for n in devices], [m + x for m in MACHINES for x in ('', '.floor')]) + glob.glob('[AB]/guests*'))
+def refusals():  # as `mistake`, but once, since some are slow or need a quiet fleet
+    def tar(path, **members):
+        with tarfile.open(path, 'w:gz') as z:
+            for name, text in members.items(): i = tarfile.TarInfo('/' + name); i.size = len(text); z.addfile(i, io.BytesIO(text.encode()))
+    tar('in/delta', **{'patch.json': '{"data": [{"op": "upsert", "path": "/a", "value": 1}]}'}); tar('in/rootless', **{'data.json': '{"a": 1}', 'p.rego': 'package p\n'}); open('in/huge', 'wb').truncate(100_000_001); open('in/plain', 'wb').write(FEEDS['dis'].next()); loose = ['--urgent', '--allow-shrink']
+    tries = [('I6', 'publish', 'A', 'dis', 'in/delta', *loose), ('H10', 'publish', 'A', 'dis', 'in/huge', *loose), ('K11', 'publish', 'M', 'rev', 'in/plain', *loose), ('K12', 'rotate', 'A', '--key', 'root.key', '--new-stamp-bits', 28), ('K9', 'revoke', 'A', '--dry-run')]
+    tries += [('I6', 'publish', 'A', c, 'in/rootless', *loose) for c in POLICIES[:1]] + [('R11', 'publish', 'A', c, 'in/plain', '--allow-shrink', '--stage=5%', '--propose', 'in/staged') for c in PANEL[:1]] + [('K4', 'rotate', 'A')]
+    def state(): return [(g['epoch'], {c['class']: c['version'] for c in g['classes']}) for m in 'AM' for g in [issuer_status(m)[1]]]
+    for kind, *w in tries: before = state(); r = cli('issuer', *w); rec('refused', kind=kind, before=before, after=state(), **r)
+def shows(n): return json.loads((get(n, '/status') or {}).get('body', '{}'))
+def until(test, secs):
+    end = now() + secs
+    while not (x := test()) and now() < end: time.sleep(.1)
+    return x
+def ping(devices, why):  # in a quiet fleet, a small revocation, and when each device has it
+    body, arrived = FEEDS['ping'].next(), {}; ns = [n for n in devices if n.name not in ('beam', 'j1', 'h2')]
+    def has(n):
+        with contextlib.suppress(OSError), open(f'{n.name}/active/ping', 'rb') as f: return f.read() == body
+    if decide('A', 'ping', urgent=True, body=body) != 0: return
+    t0 = now(); until(lambda: [arrived.setdefault(n.name, now() - t0) for n in ns if has(n)] and len(arrived) == len(ns), 70)
+    for n in ns: rec('ping', d=n.name, why=why, took=arrived.get(n.name), problems=(slim(shows(n)) or {}).get('problems'))
+def drills():  # after the last round; each is one promise's own story, on the fleet that the faults have left
+    def fresh(name, link, **k): n = Node('nd' + name, 'device', [link] * bool(link), **k); upgraded.add(n.name); n.enrol(); n.start(); return n
+    def versions(g): return {c: (s['state'], s['version']) for c, s in g.get('classes', {}).items()}
+    def held(n): return sorted(os.listdir(f'{n.name}/active')) if os.path.isdir(f'{n.name}/active') else []
+    def has_ping(n): return versions(shows(n)).get('ping', [0])[0] == 'current'
+    def problems(n): return ' '.join((slim(shows(n)) or {}).get('problems', ()))
+    wire, ca = 'udp://[::]:0?peer={g0}:7402', f'ca={HERE}/ca.pem'; web = 'https://10.9.0.1:8443/'
+    def floor(n):
+        until(lambda: has_ping(n), 20); n.stop(signal.SIGTERM); shutil.rmtree(n.name + '.floor'); n.cut(True); n.start(); g, files = shows(n), held(n); n.cut(False); t0 = now()
+        rec('drill', what='floor', state=versions(g).get('ping'), files=files, took=until(lambda: has_ping(n) and now() - t0, 100) or None)
+    def copied(n):
+        rec('drill', what='dual', ok=bool(until(lambda: has_ping(n), 20))); n.stop(signal.SIGTERM); n.links = []; seen = [versions(parsed(cli('device', 'status', n.name, '--json')))]
+        for x in (n.name, n.name + '.floor'): copy(x, x + '.new'); shutil.rmtree(x); os.rename(x + '.new', x)
+        r = cli('device', 'adopt', n.name); n.start(); rec('drill', what='adopt', rc=r['rc'], before=seen[0], after=versions(shows(n)), files=held(n))
+        g, lines = shows(n), open(f'logs/{n.name}').read(); s = socket.socket(type=socket.SOCK_DGRAM); r = random.Random(1)
+        for i in range(20000): s.sendto(r.randbytes(r.choice([8, 90, 300, 1200])), (n.ip, 7500)); i % 100 or time.sleep(.01)
+        h = shows(n); rec('drill', what='junk', checks=h['counters']['signature_checks'] - g['counters']['signature_checks'], logged=open(f'logs/{n.name}').read()[len(lines):], heard=sum(t['received_frames'] for t in h['transports']), before=versions(g), after=versions(h))
+        n.stop(signal.SIGTERM); os.makedirs('etc'); open('etc/c.toml', 'w').write(f'data = "../{n.name}"\n'); a, b = (parsed(cli('device', 'status', '--json', '--config', 'etc/c.toml', *x)) for x in ([], ['g2']))
+        rec('drill', what='config', relative=a and a['daemon'], overridden=b and b['daemon'])
+        body = open(p := f'{n.name}/format', 'rb').read().split(b'\n', 1)[1]; open(p, 'wb').write(newer := b'driftcast-store 99 %s\n%s' % (sha(b'99\n' + body).encode(), body))
+        rec('drill', what='newer', rcs=[cli('device', *w, kill_after=10)['rc'] for w in (('run', n.name, '--trust', 'A/trust.json'), ('init', n.name, '--trust', 'A/trust.json'), ('import', n.name, 'parcel'))], kept=open(p, 'rb').read() == newer)
+    def absent(n):
+        def up(): return [t['up'] for t in shows(n)['transports'] if 'ff02' in t['name']]
+        time.sleep(2); before = up(); n.inside('ip link add late type veth peer name other; ip link set other up; ip link set late up'); rec('drill', what='absent', before=before, after=until(lambda: up() == [True], 30))
+    def mirror(n, words): until(lambda: words in problems(n), 20); rec('drill', what='mirror', words=words, said=problems(n), files=held(n))
+    def battery(n): until(lambda: has_ping(n), 30); time.sleep(10); rec('drill', what='battery', has=has_ping(n), bytes=sum(t['received_bytes'] for t in shows(n)['transports'] if 'ff02' not in t['name']), stored=sum(map(os.path.getsize, glob.glob(f'{n.name}/cache/*.payload'))))
+    def second(n): t0 = now(); rec('drill', what='peers', took=until(lambda: has_ping(n) and now() - t0, 30) or None)
+    one = dict(classes=['ping']); jobs = [(floor, fresh('floor', wire, **one)), (copied, fresh('copy', wire, **one)), (absent, fresh('absent', 'multicast://[ff02::7400]:7400?interface=late')), (battery, fresh('battery', wire, flags=['--battery'], **one))]
+    jobs += [(second, fresh('peers', 'udp://0.0.0.0:0?peer=10.9.0.1:7499&peer={g0}:7402', **one))]
+    if not A.no_web: jobs += [(mirror, fresh('cert', web + 'm'), 'invalid peer certificate'), (mirror, fresh('moved', f'{web}moved?{ca}'), 'redirect'), (mirror, fresh('none', f'{web}none?{ca}'), '404')]
+    ts = [thread(*j) for j in jobs]; [t.join() for t in ts[1:]]
+    before = bill(N['i1']); decide('A', 'bulk', body=R.randbytes(200000)); time.sleep(5); rec('drill', what='own', bytes=bill(N['i1']) - before, has=versions(shows(N['i2'])).get('bulk'))
+    rec('drill', what='confirm', got=shows(N['i0'])['classes']['ping'])
+    n = N['c2']; ts[0].join(); date = int(now() + 8); decide('A', 'ping', date=date)
+    def state(): return (shows(n)['classes']['ping'].get('rollout') or {}).get('state')
+    if until(lambda: state() == 'scheduled', 5): time.sleep(1); n.cut(True); rec('drill', what='date', late=until(lambda: state() == 'active' and now() - date, 30) or None); n.cut(False)
+    time.sleep(max(0, date + 3 - now())); fault('term', N['g2'], R); time.sleep(3); ping([N[x] for x in GUESTS], 'restart'); refusals()
+    for _, n, *_ in jobs: n.p.poll() is None and n.stop(signal.SIGTERM)
+    for m in MACHINES + ['M']: issuer_log(m)
 def issuer_status(m, final=False):
     with using[m]: r = cli('issuer', 'status', m, '--json')
     got = parsed(r); rec('istatus', m=m, got=got, final=final, **r); return r['rc'], got
@@ -342,6 +409,7 @@ def bundle(n, c, headers, timeout=8):
         if r['code'] == 200: h = sha(b if sha(b) == r['etag'] else gzip.decompress(b))
         rec('bundle', d=n.name, c=c, sha=h, asked=headers.get('If-None-Match', '').strip('"'), wait='Prefer' in headers, **r)
     return r
+def bill(n): return int(subprocess.check_output(['nsenter', '-t', str(n.ns.pid), '-n', 'nft', 'list', 'counter', 'inet', 'b', 'c'], text=True).split('bytes')[1].split()[0])
 def reader(n):
     r = random.Random(n.name)
     while not n.gone:
@@ -356,7 +424,10 @@ def reader(n):
         elif x < .9 and n.p: bundle(n, r.choice([c for c in CLASSES if c != 'big' or r.random() < .1]), {})
         else:
             rec('size', d=n.name, bytes=min(size(n.name), size(n.name)))
-            if n.budget and not n.gone: rec('bill', d=n.name, bytes=int(subprocess.check_output(['nsenter', '-t', str(n.ns.pid), '-n', 'nft', 'list', 'counter', 'inet', 'b', 'c'], text=True).split('bytes')[1].split()[0]))
+            if n.budget and not n.gone: rec('bill', d=n.name, bytes=bill(n))
+            if n.name == 'c2': oversize()
+            with contextlib.suppress(OSError, TypeError):
+                if '--memory-mb=32' in n.flags and n.p: rec('memory', d=n.name, bytes=1024 * int(re.search(r'RssAnon:\s*(\d+)', open(f'/proc/{n.p.pid}/status').read())[1]))
         time.sleep(.6)
 def poller(n, c):
     tag = None
@@ -382,7 +453,7 @@ def coverage(final=False, **more):  # what g2 says of its guests, and then what 
     if final: r = cli('fleet', 'report', '--json', '--from', f"http://{N['g2'].ip}:7401", '--trust', 'A/trust.json'); g = parsed(r)
     else: r = get(N['g2'], '/coverage'); g = r and r['code'] == 200 and json.loads(r.pop('body'))
     if not g: return
-    rows = [dict(c=x['class'], version=x['version'], newest=x.get('is_newest'), **{k: y.get(k) for k in ('current', 'behind', 'rejected', 'unknown', 'staged', 'age_s')}) for x in g['releases'] if x['guests'] for y in [x['guests'] if final else x['guests'][-1]]]
+    rows = [dict(c=x['class'], version=x['version'], newest=x.get('is_newest'), since=x.get('age_s') if final else None, **{k: y.get(k) for k in ('current', 'behind', 'rejected', 'unknown', 'staged', 'age_s')}) for x in g['releases'] if x['guests'] for y in [x['guests'] if final else x['guests'][-1]]]
     truth = {d: (s := get(N[d], '/status', timeout=2)) and s['code'] == 200 and slim(json.loads(s['body'])) for d in GUESTS}
     rec('coverage', d='g2', final=final, rows=rows, truth=truth, **r, **more); return rows
 def counter():
@@ -409,7 +480,8 @@ def web():
     global nginx
     if not os.path.exists('www'):
         os.mkdir('www'); sh('K="-newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 30"; exec 2>/dev/null; openssl req -x509 $K -keyout ca.key -out ca.pem -subj /CN=ca; openssl req -x509 $K -keyout web.key -out web.pem -subj /CN=web -CA ca.pem -CAkey ca.key -addext subjectAltName=IP:10.9.0.1 -addext basicConstraints=CA:FALSE')
-        open('nginx.conf', 'w').write(f"daemon off; master_process off; user root; pid nginx.pid; events {{}} http {{ access_log off; {' '.join(x + '_temp_path in;' for x in 'client_body proxy fastcgi uwsgi scgi'.split())} server {{ listen 10.9.0.1:8443 ssl; ssl_certificate web.pem; ssl_certificate_key web.key; root www; location /live/ {{ proxy_pass http://{N['g1'].ip}:8080/; proxy_read_timeout 700; proxy_buffering off; }} }} }}")
+        open('nginx.conf', 'w').write(f"daemon off; master_process off; user root; pid nginx.pid; events {{}} http {{ access_log off; {' '.join(x + '_temp_path in;' for x in 'client_body proxy fastcgi uwsgi scgi'.split())} server {{ listen 10.9.0.1:8443 ssl; ssl_certificate web.pem; ssl_certificate_key web.key; root www; location /moved/ {{ return 302 https://10.9.0.1:8443/m/head; }} location /live/ {{ proxy_pass http://{N['g1'].ip}:8080/; proxy_read_timeout 700; proxy_buffering off; }} }} }}")
+    if A.no_web: return
     nginx = subprocess.Popen(['nginx', '-p', HERE, '-c', 'nginx.conf', '-e', 'nginx.log']); procs.append(nginx)
 open('hook', 'w').write(f'''#!/bin/sh
 unset LD_PRELOAD
@@ -451,7 +523,7 @@ def weed():
     os.mkdir('s3'); json.dump({'identities': [{'name': 'i', 'credentials': [{'accessKey': 'test', 'secretKey': 'only-for-tests'}], 'actions': ['Admin', 'Read', 'Write', 'List']}, {'name': 'anonymous', 'actions': ['Read', 'List', 'Write']}]}, open('s3/s3.json', 'w')); flags = []
     while glob.glob(f'/tmp/seaweedfs-*-{(p := random.randrange(2400, 3000))}?.sock'): pass
     for i, s in enumerate(('master', 'volume', 'filer', 's3')): S3 = p * 10 + 2 * i; flags += [f'-{s}.port={S3}', f'-{s}.port.grpc={S3 + 1}']; litter.append(f'/tmp/seaweedfs-{s}-grpc-{S3 + 1}.sock')
-    procs.append(subprocess.Popen(['weed', '-logtostderr', 'server', '-dir=.', '-s3', '-s3.config=s3.json', '-master.telemetry=false', '-s3.port.iceberg=0', '-volume.minFreeSpace=0', '-volume.max=100', '-master.volumeSizeLimitMB=64', '-filer.localSocket=filer.sock', '-s3.localSocket=s3.sock', '-ip=127.0.0.1', '-ip.bind=127.0.0.1', *flags], cwd='s3', env=dict(ENV, GOMAXPROCS='2'), stdout=open('weed.log', 'a'), stderr=subprocess.STDOUT))
+    procs.append(subprocess.Popen([sys.executable, MOCK, str(S3)] if A.mock_s3 else ['weed', '-logtostderr', 'server', '-dir=.', '-s3', '-s3.config=s3.json', '-master.telemetry=false', '-s3.port.iceberg=0', '-volume.minFreeSpace=0', '-volume.max=100', '-master.volumeSizeLimitMB=64', '-filer.localSocket=filer.sock', '-s3.localSocket=s3.sock', '-ip=127.0.0.1', '-ip.bind=127.0.0.1', *flags], cwd='s3', env=dict(ENV, GOMAXPROCS='2'), stdout=open('weed.log', 'a'), stderr=subprocess.STDOUT))
     for i, m in enumerate(('A', 'B', 'CI', 'readers')): proxy(m, 8400 + i)
     for i in range(200):
         if cli('issuer', 'init', f'in/ready{i}', '--stamp-bits', 1, '--state', f's3://fleet/ready{i}', who='A')['rc'] == 0: return
@@ -499,7 +571,7 @@ def reload(n, r, mend=False):  # links and hooks on any machine; classes and gro
     twin = {'100Mbit': '90Mbit', '90Mbit': '100Mbit', '20Mbit': '19Mbit', '19Mbit': '20Mbit', 'poll=2s': 'poll=3s', 'poll=3s': 'poll=2s', 'confirm=15m': 'confirm=14m', 'confirm=14m': 'confirm=15m'}
     if r.random() < .7: n.links = [re.sub('|'.join(twin), lambda m: twin[m[0]], l) for l in r.sample(n.links, len(n.links))]
     if r.random() < .3: n.word = r.choice(['', ' a', ' b'])
-    if n.name[0] == 'r': n.classes = r.choice([None, HOOKED + ['bans'] + r.sample([c for c in CLASSES if c not in HOOKED + ['bans']], len(CLASSES) // 2)]); n.groups = r.choice(['', 'p', 'q', 'pq'])
+    if n.name[0] == 'r': n.classes = r.choice([None, HOOKED + ['bans', 'ping'] + r.sample([c for c in CLASSES if c not in HOOKED + ['bans', 'ping']], len(CLASSES) // 2)]); n.groups = r.choice(['', 'p', 'q', 'pq'])
     if bad and r.random() < .5: n.links = n.links + ['udp://0.0.0.0:7600?mtu=5']; n.configure()
     else: n.configure('nonsense = 1\n' * bad)
     n.p.send_signal(signal.SIGHUP)
@@ -659,7 +731,7 @@ def nemesis(r, loading, kinds, nodes, pause):
         if kind == 'clock': n = N[r.choice(CLOCKED)]
         if kind in ('floor', 'both') and n.name in CLOCKED and 'clock' in FAULTS: continue  # docs/known-issues.md: it waits for as long as its clock was fast
         if kind in ('restore', 'irestore', 'wipe', 'floor', 'both', 'nodata') and n.name in DISKS: continue
-        if kind == 'move' and n.home is None: continue
+        if kind == 'move' and n.home is None or n.name in ASTRAY and kind in ('floor', 'both', 'wipe'): continue
         if n.busy.acquire(False):
             try: kind == 'reload' and n.name in behind and ANCIENT or fault(kind, n, r)
             finally: n.busy.release()
@@ -670,7 +742,7 @@ def lagging(n, want):
         s = cs.get(c, {}); h = (g.get('hooks') or {}).get(c)
         if n.classes and c not in n.classes: continue
         ro = s.get('rollout') or {}; known = s.get('newest_version') == w or ro.get('version') == w + 64
-        if s.get('state') not in ('current', 'retired', 'rejected', 'no-room') or not known or (h and h['state'] != 'succeeded' and s['state'] != 'rejected') or ro.get('state') in ('fetching', 'superseded') or (ro.get('state') in ('scheduled', 'awaits-time') and ro['not_before_unix_s'] < now()):
+        if s.get('state') not in ('current', 'retired', 'rejected', 'no-room') or not known or (h and h['state'] != 'succeeded' and s['state'] != 'rejected') or ro.get('state') in ('fetching', 'superseded') or (ro.get('state') in ('scheduled', 'awaits-time') and ro['not_before_unix_s'] < now() and n.name != 'w0'):
             late[c] = (s.get('state'), s.get('version'), s.get('newest_version'), w, s.get('progress'), s.get('note'), ro.get('state'))
     return late
 def settle(nodes, want, secs, why):
@@ -707,6 +779,7 @@ def main():
     Node('c1', 'device', [U + '&peer={c0}:7402', radio], 2); Node('t5', 'device', [radio], 2); Node('c2', 'device', [U + '&peer={g1}:7402&mtu=256'], cap=16, classes=['rev', 'bans', 'opa', 'crl', 'zip'])
     Node('beam', 'device', ['udp://0.0.0.0:7403?direction=receive'], classes=[c for c in CLASSES if c not in ('maps', 'big')]); Node('off', 'device', [], None, vet)
     Node('r0', 'device', [U + '&peer={g0}:7402']); Node('r1', 'device', [radio], 1, vet)
+    for x in ASTRAY: Node(x, 'device', [U + '&peer={g0}:7402'], classes=['rev', 'tiny', 'blob'])
     if A.mixed: Node('o0', 'device', [U + '&peer={g1}:7402']); Node('o1', 'device', [radio], 0)
     issuers, devices = [n for n in N.values() if n.kind == 'issuer'], [n for n in N.values() if n.kind == 'device' and n.name != 'off']
     for n in devices + [N['off']]: n.enrol(); watch(n)
@@ -741,9 +814,9 @@ def main():
         coverage(True, want=want, waited=now() - t0)
         if A.bucket: issuer_status('B', True)
         parcel(N['g0'], N['off']); settle([N['off']], lambda n: want, 0, 'parcel')
-        drain_hooks(); inspect(devices)
+        drain_hooks(); inspect(devices); ping(devices, 'quiet'); want = wanted()
         for m in MACHINES + ['M']: issuer_log(m); audit(m)
-        holders, new = R.sample([n for n in devices if n.cap == 256 and n.name != 'beam' and n.name not in DISKS and not n.budget and n.name not in behind], 3), {}
+        holders, new = R.sample([n for n in devices if n.name not in ASTRAY and n.cap == 256 and n.name != 'beam' and n.name not in DISKS and not n.budget and n.name not in behind], 3), {}
         for h in holders:
             h.cut(True, 1); cs = json.loads(get(h, '/status')['body'])['classes']
             n = Node(f'n{number}{h.name}', 'device', [f'udp://0.0.0.0:7402?peer={h.ip}:7500']); n.enrol(R.choice(['first.trust', 'A/trust.json'])); n.start()
@@ -754,6 +827,7 @@ def main():
         for n in new: n.stop(signal.SIGTERM); n.ns.kill(); del N[n.name]; shutil.rmtree(n.name); shutil.rmtree(n.name + '.floor')
         for h in holders: h.cut(False)
         drain_hooks()
+    if not A.no_drills: drills(); drain_hooks()
     for path in glob.glob('logs/*'):
         for l in open(path, errors='replace'):
             if 'panicked' in l: rec('panic', d=path, text=l)
