@@ -184,7 +184,7 @@ def check(E):
         if e['k'] == 'export' and 'lacks the active bundle' in e['err']: return under_load and any(r['t0'] < e['t1'] and e['t0'] - 40 < r['t1'] for r in K['rotate']) or any(f['d'] == e['d'] and f['kind'] == 'cache' and f['t'] < e['t1'] for f in K['fault'])
         return e['k'] == 'import' and bool(lines) and all(map(is_fair, lines))
     for k in ('rotate', 'export', 'import'):
-        for e in K[k]: claim(f'C16 K2 {k} works', e['rc'] <= 0 or (e.get('op') == 'revoke' and 'these delegated classes are not overruled: maps.' in e['err']) or lacks_only(e) or is_full(e) or in_outage(dict(e, m=e.get('d', 'A'))) or any(f['d'] == e.get('d') and f['t0'] < e['t1'] and e['t0'] < f['t'] and f['kind'] in ('wipe', 'restore', 'floor', 'nodata', 'both', 'clock', 'kill', 'ikill', 'term', 'full', 'power', 'ipower', 'upgrade', 'swap', 'snapshot') for f in K['healed']), e, e['err'][-300:])
+        for e in K[k]: claim(f'C16 K2 {k} works', e['rc'] <= 0 or (e.get('op') == 'revoke' and 'these delegated classes are not overruled: maps.' in e['err']) or lacks_only(e) or is_full(e) or in_outage(dict(e, m=e.get('d', 'A'))) or any(f['d'] == e.get('d') and f['t0'] < e['t1'] and e['t0'] < f['t'] and f['kind'] in ('wipe', 'restore', 'floor', 'nodata', 'both', 'clock', 'kill', 'ikill', 'term', 'full', 'power', 'ipower', 'upgrade', 'swap', 'snapshot', 'adopt') for f in K['healed']), e, e['err'][-300:])
     for e in K['died'] + K['panic'] + K['harness']: claim('D14 nothing ends unasked', False, e)
     for e in K['ready']: claim('D14 a daemon starts', e['ok'], e)
     for e in K['stop']:
@@ -207,7 +207,7 @@ def check(E):
     def general(c, v): return rel[c].get(v, {}).get('general', v)
     spans = collections.defaultdict(list)
     for e in K['healed']: spans[e['d'], e['kind']].append((e['t0'], e['t'], e['c']))
-    def during(d, kinds, a, b, c=None): return any(x <= b and a <= y and (c is None or k != 'damage' or cc == c) for k in kinds + ('nodata', 'both') * ('restore' in kinds) for x, y, cc in spans[d, k])
+    def during(d, kinds, a, b, c=None): return any(x <= b and a <= y and (c is None or k != 'damage' or cc == c) for k in kinds + ('nodata', 'both') * ('restore' in kinds) + ('adopt',) * ('power' in kinds) for x, y, cc in spans[d, k])
     def life(d, t): return sum(x < t for k in ('wipe',) for x, y, _ in spans[d, k])
     draws = collections.defaultdict(list); owed, drawn = {}, {}
     for e in K['status'] + [dict(e, t0=e['t'], t1=e['t']) for e in K['settled'] if e['why'] == 'newcomer']:
@@ -408,11 +408,12 @@ def check(E):
     for e in K['status']:
         if e['got']: statuses[e['d']].append(e)
     for f in K['healed']:
-        name = {'full': 'D9 a full disk costs no active bundle', 'upgrade': 'U1 U3 another program keeps each bundle', 'swap': 'U1 U3 another program keeps each bundle'}.get(f['kind']); d = f['d']
+        name = {'full': 'D9 a full disk costs no active bundle', 'upgrade': 'U1 U3 another program keeps each bundle', 'swap': 'U1 U3 another program keeps each bundle', 'adopt': 'D7 a move to another disk keeps each bundle'}.get(f['kind']); d = f['d']
         a, b = [e for e in statuses[d] if e['t1'] < f['t0']][-1:], [e for e in statuses[d] if e['t0'] > f['t']][:1]
         if name and a and b and not floorless(d, b[0]['t1']) and not during(d, ('wipe', 'restore', 'damage', 'reload'), a[0]['t0'] - 5, b[0]['t1']) and not earlier(d, a[0]['t0'], b[0]['t1']):
             for c, s in a[0]['got']['classes'].items():
                 if s['version']: x = b[0]['got']['classes'].get(c, {}); claim(name, (x.get('version') or 0) >= s['version'] or x.get('state') == 'retired' or rel[c].get(general(c, x.get('newest_version')), {}).get('retires'), b[0], (c, s, x))
+    for e in K['adopt']: claim('D7 adopt works', e['rc'] == 0, e, e['err'])
     for e in K['memory']: claim('D10 32 MB are enough', e['bytes'] <= 32e6, e)
     for e in K['approved']:
         claim('A6 approve shows the note', e['note'] in e['shown'], e)
@@ -473,7 +474,8 @@ def doctor(E, base):
             'C3 C9 faults has each class that is not in force': lambda F: [e['got'].update(faults={}) for e in F if e['k'] == 'status' and e['got']]})
     def status(F, test): return pick(F, lambda e: e['k'] == 'status' and e['got'] and test(e) and e['got']['classes'].get('rev', {}).get('version'))['got']
     def after(F, *kinds):
-        for f in [pick(faults, lambda f: f['kind'] in kinds and f['d'] not in 'ABM' or None)] and [f for f in faults if f['kind'] in kinds]:
+        if not (fs := [f for f in faults if f['kind'] in kinds]): raise IndexError
+        for f in fs:
             for e in [e for e in F if e['k'] == 'status' and e['got'] and e['d'] == f['d'] and e['t0'] > f['t']][:1]: [s.update(version=None, state='fetching') for s in e['got']['classes'].values()]
     def slow(d): return lambda F: pick(F, lambda e: e['k'] == 'ping' and e['d'] == d and e['why'] == 'quiet' and e['took'] is not None and e['took'] < 15).update(took=None)
     lies.update({name: lambda F, what=what, lie=lie: pick(F, kind('drill', what=what)).update(lie) for what, (name, _, lie) in DRILLS.items()})
@@ -483,6 +485,7 @@ def doctor(E, base):
             'T4 ages are unknown while the clock is slow': lambda F: status(F, lambda e: e['got']['clock'] == 'slow')['classes']['rev'].update(age_s=1e9), 'T4 only a slow clock is called slow': lambda F: pick(F, shown, 0)['got'].update(clock='slow'),
             'T5 a clock that steps back lowers no age': lambda F: status(F, lambda e: e['d'] == 'w0')['classes']['rev'].update(age_s=-1), 'D9 storage trouble needs a bad disk': lambda F: status(F, lambda e: e['d'] == 'off').update(storage_trouble='full'),
             'R9 a stage is blocked only for lack of room': lambda F: rollout(F, 'outside', lambda e, ro: e['d'] == 'off')['rollout'].update(state='blocked'), 'D9 a full disk costs no active bundle': lambda F: after(F, 'full'), 'U1 U3 another program keeps each bundle': lambda F: after(F, 'swap', 'upgrade'),
+            'D7 a move to another disk keeps each bundle': lambda F: after(F, 'adopt'), 'D7 adopt works': lambda F: pick(F, lambda e: e['k'] == 'rotate').update(k='adopt', d='g0', rc=1),
             'A6 approve shows the note': lambda F: pick(F, kind('approved')).update(shown=''), 'A5 a proposal publishes nothing before submit': lambda F: pick(F, kind('ilog'), 0)['lines'].append(dict(note=pick(F, kind('approved'), .999)['note'])),
             'V5 the report counts from publication': lambda F: report(F, lambda x: x.get('since') is not None).update(since=1e4)})
     if ids := sys.argv[sys.argv.index('--doctor') + 1:]: lies = {k: v for k, v in lies.items() if k.split()[0] in ids}

@@ -33,7 +33,7 @@ import time
 import traceback
 import zipfile
 
-ALL = 'kill,term,pause,cut,move,restore,floor,wipe,damage,cache,ikill,ipause,icut,irestore,pubkill,outage,rotate,retire,parcel,full,ifull,ifloor,revoke,rotkill,power,ipower,slow,nodata,both,clock,web,mdelete,reload,ireload,opakill,swap,race,split,snapshot'
+ALL = 'kill,term,pause,cut,move,restore,floor,wipe,damage,cache,ikill,ipause,icut,irestore,pubkill,outage,rotate,retire,parcel,full,ifull,ifloor,revoke,rotkill,power,ipower,slow,nodata,both,clock,web,mdelete,reload,ireload,opakill,swap,race,split,snapshot,trust,adopt'
 ap = argparse.ArgumentParser(); ap.add_argument('bin'); ap.add_argument('out'); ap.add_argument('--bucket', action='store_true')
 ap.add_argument('--seed', type=int, default=1); ap.add_argument('--rounds', type=int, default=4); ap.add_argument('--load', type=float, default=40)
 ap.add_argument('--faults', default=ALL); ap.add_argument('--settle', type=float, default=130); ap.add_argument('--pace', type=float, default=1.5)
@@ -644,6 +644,8 @@ hold = Use()
 def fault(kind, n, r):
     wait = lambda most=8: time.sleep(r.uniform(0, most)); c = r.choice(list(CLASSES))
     rec('fault', kind=kind, d=n.name, c=c); t0 = now()
+    if 'trust' in FAULTS and kind in ('kill', 'term', 'reload', 'power', 'nodata', 'floor', 'full') and r.random() < .5:  # the fleet's management hands out the newest trust file
+        with using['A']: shutil.copy('A/trust.json', n.name + '.trust.new'); os.rename(n.name + '.trust.new', n.name + '.trust'); rec('trusted', d=n.name)
     if kind in ('kill', 'ikill', 'term'): n.stop(signal.SIGTERM if kind == 'term' else signal.SIGKILL); wait(r.choice([.1, 8])); n.start()
     elif kind in ('pause', 'ipause'): n.p.send_signal(signal.SIGSTOP); wait(); n.p.send_signal(signal.SIGCONT)
     elif kind in ('cut', 'icut'): n.cut(True); wait(20); n.cut(False)
@@ -658,6 +660,10 @@ def fault(kind, n, r):
         if kind == 'both': copy(n.name + '.floor.bak', n.name + '.floor')
         n.start()
     elif kind == 'floor': n.stop(signal.SIGKILL); shutil.rmtree(n.name + '.floor'); n.start()
+    elif kind == 'adopt':  # to another disk, by docs/storage.md
+        n.stop(signal.SIGTERM)
+        for x in (n.name, n.name + '.floor'): copy(x, x + '.new'); os.rename(x, x + '.old'); os.rename(x + '.new', x); shutil.rmtree(x + '.old')
+        rec('adopt', d=n.name, **cli('device', 'adopt', n.name)); n.start()
     elif kind == 'nodata': n.stop(signal.SIGKILL); shutil.rmtree(n.name, ignore_errors=True); n.start()
     elif kind == 'clock':
         clock(n.name, r.choice([5, 90, 7200, 172800]) * r.choice([1, -1])); wait(10)
@@ -708,10 +714,12 @@ def fault(kind, n, r):
     elif kind in ('full', 'ifull'):
         filler = f'{DISKS[n.name]}/filler'; subprocess.run(f'fallocate -l $(($(df -B1 --output=avail {DISKS[n.name]} | tail -1) - 2000000)) {filler}; head -c 900M /dev/zero >>{filler}; truncate -s -{r.choice([0, 0, 8192, 100000, 1000000])} {filler}', shell=True, stderr=subprocess.DEVNULL); wait(10)
         if r.random() < .3: n.stop(signal.SIGKILL); n.start(); wait(3)
-        os.remove(filler); sh(f'sync -f {DISKS[n.name]}')
+        if kind == 'full' and 'power' in FAULTS and r.random() < .3: sh(f'sync {filler}'); fault('power', n, r); wait(3)
+        if kind == 'full' and 'parcel' in FAULTS and r.random() < .3: parcel(N['A'], n)
+        subprocess.run(['rm', '-f', filler]); sh(f'sync -f {DISKS[n.name]}')
     elif kind == 'parcel': parcel(r.choice(list(N.values())), r.choice([n, N['off']]), r.random() < .3)
     rec('healed', kind=kind, d=n.name, c=c, t0=t0)
-importing = threading.Lock()
+importing = threading.Lock(); doubted = set()
 def parcel(src, to, old=False):
     with importing:
         if not old or not os.path.exists('parcel'):
@@ -730,7 +738,9 @@ def nemesis(r, loading, kinds, nodes, pause):
         if kind in ('full', 'ifull', 'power', 'ipower'): n = r.choice([x for x in nodes if x.name in DISKS])
         if kind == 'clock': n = N[r.choice(CLOCKED)]
         if kind in ('floor', 'both') and n.name in CLOCKED and 'clock' in FAULTS: continue  # docs/known-issues.md: it waits for as long as its clock was fast
-        if kind in ('restore', 'irestore', 'wipe', 'floor', 'both', 'nodata') and n.name in DISKS: continue
+        if kind in ('restore', 'irestore', 'wipe', 'floor', 'both', 'nodata', 'adopt') and n.name in DISKS: continue
+        if kind in ('floor', 'both'): doubted.add(n.name)
+        if kind == 'adopt' and n.name in doubted: continue  # `adopt` would make it believe old files
         if kind == 'move' and n.home is None or n.name in ASTRAY and kind in ('floor', 'both', 'wipe'): continue
         if n.busy.acquire(False):
             try: kind == 'reload' and n.name in behind and ANCIENT or fault(kind, n, r)
@@ -796,7 +806,7 @@ def main():
         if OLD and number == 2: ts += [thread(lambda: (time.sleep(A.load / 4), upgrade(['M'])))]
         if OLD and number < 3: ts += [thread(lambda x, w: (time.sleep(w), upgrade([x])), x, R.uniform(0, A.load)) for x in half[number::3]]
         if OLD and number in (2, 3) and A.downgrade: ts += [thread(lambda x, w: (time.sleep(w), upgrade([x])), x, R.uniform(0, A.load)) for x in half[0::3]]
-        ts += [thread(nemesis, rnd(), loading, 'kill kill kill term pause cut cut move move restore floor wipe damage cache parcel full full power power nodata both clock clock reload reload reload reload opakill swap swap swap'.split(), devices, 2) for _ in range(6)]
+        ts += [thread(nemesis, rnd(), loading, 'kill kill kill term pause cut cut move move restore floor wipe damage cache parcel full full power power nodata both clock clock reload reload reload reload opakill swap swap swap adopt'.split(), devices, 2) for _ in range(6)]
         ts += [thread(nemesis, rnd(), loading, ['web', 'mdelete'], [argparse.Namespace(name='web', busy=threading.Lock())], 15)]
         ts += [thread(nemesis, rnd(), loading, 'ikill ikill ipause icut irestore rotate ifull ifull ifloor revoke rotkill ipower ipower rival rival theft theft ireload ireload snapshot snapshot islow islow islow islow ifast ifast ifast ifast'.split(), issuers, A.calm)]
         if A.bucket: ts += [thread(nemesis, rnd(), loading, ['outage', 'slow', 'split', 'brestore', 'brestore'], [N['A'], N['B']], A.calm * 1.75)]
