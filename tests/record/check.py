@@ -101,7 +101,7 @@ def check(E):
     for e in decides:
         if e['rc'] == 1 and not e['urgent'] and any(f['c'] == e['c'] and f['urgent'] and e['t0'] + .3 < f['t0'] and f['t1'] < e['t1'] for f in acked): claim('I10 no routine publication overwrites an unseen revocation', True, e)
         claim('D14 no command hangs or panics', 'HUNG' not in e['err'] and 'panicked' not in e['err'], e)
-        if e.get('step') == 'unapproved': claim('A1 A3 fewer approvers publish nothing', e['rc'] == 1 or bool(e['got'] and e['got'].get('unchanged')), e); continue
+        if e.get('step') == 'unapproved': claim('A1 A3 fewer approvers publish nothing', (e['rc'] == 1 or e['rc'] == -9 and lately(['ipower'], e['t0'], e['t1']) or bool(e['got'] and e['got'].get('unchanged'))) and all(l.get('note') != e['note'] for l in rel[e['c']].values()), e); continue
         if e.get('step') == 'submit' and e['rc'] == 0 and not skews: claim('A7 no proposal is taken over a later decision', apart(e['c'], e['t1']) or not any(f['c'] == e['c'] and f['got']['version'] < e['got']['version'] and born(e['got']) + 1 < f['t0'] for f in acked), e)
         claim('C1 I9 I19 exit statuses', e['exit'] <= 0 or e['exit'] == 1 and e['err'].strip() or e['exit'] == 3 and e['alone'] and 'is saved' in e['err'], e, e['err'])
         if e['rc'] > 0 and e['named']:
@@ -387,7 +387,7 @@ def check(E):
             late = due and terms(ro)[2] and (s.get('rollout') or {}).get('state') in ('scheduled', 'awaits-time') and e['why'] != 'fleet'  # R7: by the signed time's journey
             if not ok and (d == 'beam' and e['waited'] < 600 or (enrol[d]['budget'] or INF) <= 1e6 or late or ancient and d in ('o0', 'o1') and c in ('maps', 'dis') and s.get('state') == 'waiting'): continue
             claim(name, ok, e, (c, w, r['version'], e['got'] and e['got']['problems'], s))
-            if ok: claim('C3 C4 no alarm outlasts agreement', not s['missing_urgent_version'] and not s['note'], e, (c, s))
+            if ok: claim('C3 C4 no alarm outlasts agreement', not s['missing_urgent_version'] and (s['note'] == s['rollout']['note'] if due and r is l and s['state'] == 'rejected' else not s['note']), e, (c, s))
             if ro: claim('R1 R8 the stage, and only it, ends on the staged bundle', ok, e, (c, due))
             mine = [x for x in runs.get((d, c), ()) if x['at'] < e['t'] and x['how'] == 'end']
             if ok and mine and e['why'] == 'fleet' and K['hook'][-1]['t'] > e['t'] and (e['got']['hooks'].get(c) or {}).get('state') in ('succeeded', None): claim('C12 the last hook is for the newest', mine[-1]['sha'] == ('-' if r['retires'] else r['sha256']), e, (c, w, mine[-1]))
