@@ -71,7 +71,16 @@ Redirects are not followed. To follow one would let a mirror aim a truck's reque
 
 To ignore a certificate's dates would accept a key that leaked years ago. To go by the truck's clock would deny a revocation to a truck
 in 1970. The issuer's last signed time is a lower bound that nobody can forge, so a certificate passes if it holds by the clock, or at
-any time from that bound on.
+any time from that bound on. An issuer's clock can be fast too, so [that bound alone refuses](bugs/fast-heartbeat-locks-clockless-truck-out-of-tls.md) only where a secret is at stake.
+
+## A full server
+
+| Option | One host with 400 idle polls | A fleet behind one NAT or proxy |
+|---|---|---|
+| Refuse the newcomer | Keeps all others out for an hour | The last to come are never served |
+| A fixed share for each address | Is held to its share | Cannot use the server's room |
+| The oldest request always gives way | Loses its polls | If too large, it reconnects every 0.5 s, and downloads are cut |
+| **The host that has most gives way, and among equals after 10 s** | Loses a poll at once to another host, and after 10 s to its own | Uses all the room. If too large, each truck is cut at most every 10 s |
 
 ## Small things that would have been bugs
 

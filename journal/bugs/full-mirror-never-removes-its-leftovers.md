@@ -8,4 +8,4 @@ Script: `full_mirror_never_removes_its_leftovers`.
 - **Fix.** It removes them first, and a failed removal holds up no write. A quota counts as a full disk.
 - **Not chosen.** Removing them before their 15 minutes would bring the revocation sooner, but readers with an older head are promised those
   files. Status fails meanwhile.
-- **Test.** The script.
+- **Test.** The script. It deletes the [reserve](full-mirror-keeps-leftovers-before-a-revocation.md), which would otherwise let it pass without a removal.

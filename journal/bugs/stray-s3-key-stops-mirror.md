@@ -7,4 +7,4 @@ Script: `stray_s3_key_stops_mirror`.
 - **Cause.** The S3 library fails a whole listing for one key that it cannot parse.
 - **Fix.** The top folder is listed only while nothing shows that the place is a mirror.
 - **Test.** The script.
-- **Cost.** Such a key inside `statements/` or `payloads/` still stops the writer, which reports it.
+- **Cost.** Such a key inside `statements/` or `payloads/` still stopped the writer, until [a later fix](key-with-an-empty-part-stops-a-mirrors-writer.md).

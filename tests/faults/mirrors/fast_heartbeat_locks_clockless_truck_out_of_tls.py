@@ -11,9 +11,11 @@ from rigs.web import certificate, nginx
 
 
 def truck(name, clock):
-    return start(f"device run {name} --trust trust.json --link=https://127.0.0.1:8443/mirror?ca=mirror.pem&poll=1s", clock)
+    return start(f"device run {name} --trust trust.json --link=https://127.0.0.1:8443/mirror?ca=mirror.pem&poll=1s{OPTIONS}", clock)
 
 
+# Another script runs this one with more options for the link.
+OPTIONS = globals().get("OPTIONS", "")
 UNSET = 946_684_800 - int(time.time())
 must("issuer init A --stamp-bits 8")
 shutil.copy("A/trust.json", ".")

@@ -1,5 +1,5 @@
 """A mirror's disk of 2 MB holds over 1 MB of files that the head no longer names. Another program fills the rest, and a revocation follows.
-Right: the truck has it within ten minutes. With --control 64 kB stay free. It takes eleven minutes."""
+Right: the truck has it within ten minutes. With --control 64 kB stay free."""
 
 import contextlib
 import os

@@ -25,6 +25,8 @@ publish("maps", b"no maps", "--allow-shrink")
 need(until(lambda: has("truck", "maps", b"no maps"), 15) and all(file.exists() for file in old), "no second delivery in time")
 with open("disk/log", "ab", buffering=0) as log:
     for _ in range(20):
+        # As if an earlier revocation had spent it, so that only the unnamed files can give room.
+        Path("disk/mirror/.driftcast-reserve").unlink(missing_ok=True)
         try:
             log.write(bytes(max(0, shutil.disk_usage("disk").free - 65_536 * CONTROL)))
         except OSError:

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use super::catalog::Class;
 use super::holding::PayloadState;
 use super::job::Task;
-use super::link::{MirrorState, Order, next_order};
+use super::link::{Link, MirrorState, Order, next_order};
 use super::partial::InsertResult;
 use super::{Node, Traffic};
 use crate::mirror::{BlockFile, Entry, Head, Offer, StatementFile};
@@ -128,6 +128,11 @@ impl Node {
     /// Whether the node has no heartbeat, or can activate nothing without a fresh one.
     pub fn awaits_heartbeat(&self) -> bool {
         self.state.catalog.heartbeat.is_none() || self.state.catalog.awaits_vouching()
+    }
+
+    /// Whether a wire's peer has lately said that it can activate nothing without a fresh heartbeat.
+    pub fn peer_awaits_heartbeat(&self, now: Now) -> bool {
+        self.links.iter().flatten().filter_map(Link::wire).any(|peer| peer.awaits_heartbeat(now.uptime))
     }
 
     /// The issuer's time when it last signed, as far as the node has heard. The true time is no earlier.

@@ -13,6 +13,7 @@ use driftcast_core::mirror::{HEAD, MAX_FILE_BYTES, PAYLOADS, STATEMENTS};
 use driftcast_store::disk::{Access, if_present, parent};
 use driftcast_store::{Disk, RealDisk};
 
+use super::reserve;
 use super::site::Site;
 use crate::files::{self, TEMP_PREFIX};
 
@@ -53,7 +54,8 @@ impl Directory {
             let entry = entry?;
             if entry.file_name().to_string_lossy().starts_with(TEMP_PREFIX) {
                 let age = entry.metadata().ok().and_then(|file| file.modified().ok()?.elapsed().ok());
-                self.abandoned.extend((age > Some(ABANDONED)).then(|| entry.path()));
+                self.abandoned
+                    .extend((age > Some(ABANDONED) && entry.file_name() != reserve::NAME).then(|| entry.path()));
             } else {
                 paths.push(Path::new(folder).join(entry.file_name()).to_string_lossy().into_owned());
             }
@@ -149,6 +151,14 @@ impl Site for Directory {
             made.with_context(|| format!("cannot make {}", parent(&path).display()))?;
         }
         files::write(&path, bytes.into())
+    }
+
+    fn keep_reserve(&mut self) {
+        reserve::keep(&self.root);
+    }
+
+    fn spend_reserve(&mut self) -> bool {
+        reserve::spend(&self.root)
     }
 
     fn remove(&mut self, paths: &[String]) -> Result<()> {

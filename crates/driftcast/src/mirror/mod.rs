@@ -5,6 +5,7 @@
 mod bucket;
 mod directory;
 mod leftovers;
+mod reserve;
 mod scrub;
 mod server;
 mod site;

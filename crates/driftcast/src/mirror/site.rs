@@ -41,6 +41,14 @@ pub trait Site: Send {
 
     fn remove(&mut self, paths: &[String]) -> Result<()>;
 
+    /// Sets room aside for a revocation, if the site can fill up and has that room.
+    fn keep_reserve(&mut self) {}
+
+    /// Frees that room, and says whether there was any.
+    fn spend_reserve(&mut self) -> bool {
+        false
+    }
+
     /// Its clients and traffic, if it serves itself.
     fn report(&self) -> TransportReport {
         TransportReport::default()

@@ -1,7 +1,6 @@
 //! Brings one mirror up to date with the node: files first, then the head, and much later the removals.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
 use std::sync::mpsc::RecvTimeoutError;
 use std::time::{Duration, Instant};
 
@@ -15,6 +14,7 @@ use driftcast_core::statement::{Release, Statement, Trust};
 use tracing::{info, warn};
 
 use super::leftovers::Leftovers;
+use super::reserve;
 use super::scrub::{Content, Scrub};
 use super::site::{self, Block, Site};
 use super::stored::Stored;
@@ -50,6 +50,10 @@ struct Writer {
     races: u32,
     /// The blocks that could not be written, with the cause and when to try again.
     unwritten: BTreeMap<String, (String, Instant)>,
+    /// Whether the present step has something urgent to write.
+    needs_reserve: bool,
+    /// Whether the reserve has just been freed. The next step then writes only urgent blocks.
+    has_spent_reserve: bool,
     left_out_at: Option<Instant>,
     /// What the last whole step could not put right.
     shortfall: Option<String>,
@@ -69,6 +73,8 @@ pub fn start(name: String, site: Box<dyn Site>, handle: Handle) -> Result<()> {
         started_at: Instant::now(),
         races,
         unwritten,
+        needs_reserve: false,
+        has_spent_reserve: false,
         left_out_at: None,
         shortfall: None,
     };
@@ -86,7 +92,7 @@ impl Writer {
             if let Ok(offer) = self.handle.with_node(|node, _| node.offer()) {
                 let has_changed = written.as_ref().is_none_or(|written| !is_alike(written, &offer));
                 if has_changed || due_at <= Instant::now() {
-                    let outcome = self.update(&offer);
+                    let outcome = self.update(&offer).inspect_err(|error| self.make_room(error));
                     let trouble = outcome.as_ref().err().map(|error| format!("{error:#}"));
                     let trouble = trouble.or_else(|| self.unwritten.values().next().map(|(cause, _)| cause.clone()));
                     let trouble = trouble.or(self.shortfall.clone());
@@ -137,6 +143,8 @@ impl Writer {
         let intended = merge_releases(trust, &heartbeats, &stored.releases, &offer.releases, will_give);
         // Before any write, since a full disk fails them all.
         let swept = self.sweep(&stored, &intended, &mut files);
+        self.needs_reserve =
+            old.as_ref().is_none_or(|old| reserve::is_needed(old, trust, offer, &intended, |spec| has(&files, spec)));
         let is_written = self.write_blocks(offer, &intended, &mut files);
 
         let ripe = self.ripe(offer, &files);
@@ -163,6 +171,9 @@ impl Writer {
             self.site.put(HEARTBEATS, heartbeats.to_bytes().into())?;
         }
 
+        if is_written && self.unwritten.is_empty() {
+            self.site.keep_reserve();
+        }
         if is_written && self.scrub.due_in().is_zero() {
             self.mend_damage(offer, statements, &releases)?;
         }
@@ -242,11 +253,14 @@ impl Writer {
 
     /// Writes some of the blocks that are lacking, short and urgent ones first. Returns whether none is left.
     fn write_blocks(&mut self, offer: &Offer, releases: &[Release], files: &mut BTreeSet<String>) -> bool {
-        let mut lacking = BTreeMap::new();
+        let (mut lacking, is_only_urgent) = (BTreeMap::new(), std::mem::take(&mut self.has_spent_reserve));
         for release in releases.iter().chain(releases.iter().filter_map(Release::staged)) {
             for (place, spec) in release.payloads().enumerate() {
                 let Some(merkle_cap) = offer.payloads.get(&spec.id) else { continue };
                 let is_urgent = release.decision() == release.urgent;
+                if is_only_urgent && !is_urgent {
+                    continue;
+                }
                 let rank = (spec.len > MAX_LINEAR_BYTES, release.is_staged(), place > 0, !is_urgent, spec.len, spec.id);
                 let is_lacking = |path: String| !files.contains(&path) && !self.unwritten.contains_key(&path);
                 let blocks = BlockFile::all(spec).filter(|file| is_lacking(file.path()));
@@ -266,20 +280,31 @@ impl Writer {
                 Ok(bytes) => (step_bytes, _) = (step_bytes + bytes, files.insert(file.path())),
                 Err(error) => self.give_up(&file.spec, &error, files),
             }
+            if self.has_spent_reserve {
+                return false;
+            }
         }
-        true
+        !is_only_urgent
+    }
+
+    /// Frees the reserve if `error` shows that a full disk keeps something urgent out.
+    fn make_room(&mut self, error: &anyhow::Error) {
+        if self.needs_reserve && reserve::is_lack_of_room(error) && self.site.spend_reserve() {
+            self.has_spent_reserve = true;
+            self.unwritten.clear();
+        }
     }
 
     /// Leaves a payload for later. On a full disk its blocks are removed, since they would keep out a revocation.
     fn give_up(&mut self, spec: &PayloadSpec, error: &anyhow::Error, files: &mut BTreeSet<String>) {
         let paths: Vec<_> = BlockFile::all(spec).map(|file| file.path()).collect();
-        let kind = error.downcast_ref().map(io::Error::kind);
-        let is_full = matches!(kind, Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded));
+        let is_full = reserve::is_lack_of_room(error);
         if is_full && self.site.remove(&paths).is_ok() {
             files.retain(|path| !paths.contains(path));
         }
         let retry_at = Instant::now() + if is_full && spec.len > MAX_LINEAR_BYTES { MEND_PERIOD } else { RETRY / 2 };
         self.unwritten.extend(paths.into_iter().map(|path| (path, (format!("{error:#}"), retry_at))));
+        self.make_room(error);
     }
 
     /// Those of the node's releases that the head may name by now.

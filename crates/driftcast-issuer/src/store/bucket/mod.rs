@@ -2,6 +2,7 @@
 
 mod client;
 mod clock;
+mod listing;
 mod patience;
 mod requests;
 

@@ -13,6 +13,7 @@ use reqwest::{Certificate, NoProxy, Proxy, redirect};
 use tokio::time::{sleep, timeout};
 
 use super::clock::Clock;
+use super::listing;
 use crate::Moment;
 
 /// How long an answer may take to begin. An operator with a revocation must soon learn that the store is out.
@@ -75,6 +76,7 @@ impl HttpService for Requests {
         if !matches!(*request.method(), Method::GET | Method::DELETE) {
             return self.send(request).await;
         }
+        let is_listing = request.uri().query().is_some_and(listing::is_asked_by);
         // A connection may die without a word, so a second try runs beside a first that is silent.
         let mut first = self.send(request.clone()).boxed();
         let answer = async {
@@ -84,7 +86,13 @@ impl HttpService for Requests {
             }
             select_ok([first, self.send(request).boxed()]).await.map(|(answer, _)| answer)
         };
-        timeout(ANSWER_LIMIT, answer).await.unwrap_or_else(|_| Err(failure(NO_ANSWER.into())))
+        let answer = timeout(ANSWER_LIMIT, answer).await.unwrap_or_else(|_| Err(failure(NO_ANSWER.into())))?;
+        if !is_listing || !answer.status().is_success() {
+            return Ok(answer);
+        }
+        let (head, body) = answer.into_parts();
+        let body = body.bytes().await?;
+        Ok(HttpResponse::from_parts(head, listing::without_odd_keys(&body).map_or(body, Into::into).into()))
     }
 }
 

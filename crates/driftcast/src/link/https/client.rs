@@ -25,7 +25,7 @@ use tower_service::Service;
 
 use super::addresses::Addresses;
 use super::intake::{ANSWER_LIMIT, Deadline, Intake, LEAST_BYTES};
-use super::meter::{Dialer, Tally};
+use super::meter::{Dialer, Probes, Tally};
 use super::{Source, tls};
 use crate::files;
 
@@ -56,6 +56,7 @@ pub struct Client {
     /// The address at which the last request ended.
     last_peer: Mutex<Option<IpAddr>>,
     window_bytes: Option<usize>,
+    probes: Probes,
     /// Whether a long page that is not a mirror's has come since the last file that was.
     is_wary: AtomicBool,
     pub network: watch::Receiver<u64>,
@@ -91,7 +92,9 @@ impl Client {
         let (base, signed_s) = (source.url.parse::<Uri>()?, Arc::<AtomicU64>::default());
         let proxy = proxy_for(&base)?;
         let schemes = [Some(&base), proxy.as_ref().map(Intercept::uri)].map(|uri| uri.and_then(Uri::scheme_str));
-        let tls = schemes.contains(&Some("https")).then(|| tls::Settings::new(source.ca.clone(), signed_s.clone()));
+        let guards_login = schemes[1] == Some("https") && proxy.as_ref().and_then(Intercept::basic_auth).is_some();
+        let dates = tls::Dates { signed_s: signed_s.clone(), guards_secret: source.token.is_some() || guards_login };
+        let tls = schemes.contains(&Some("https")).then(|| tls::Settings::new(source.ca.clone(), dates));
         source.token.as_deref().map(read_token).transpose()?;
         let (tls, token) = (tls.transpose()?.map(Mutex::new), source.token.clone());
         let window_bytes = budget_bytes.map(|bytes| bytes / WINDOWS_IN_BUDGET);
@@ -106,6 +109,7 @@ impl Client {
             addresses,
             last_peer,
             window_bytes,
+            probes: Probes::within(budget_bytes),
             is_wary,
             network,
             tally,
@@ -196,7 +200,7 @@ impl Client {
     }
 
     async fn connect(&self, window_bytes: Option<usize>) -> Result<Connection> {
-        let dialer = Dialer::new(self.tally.clone(), self.addresses.clone(), window_bytes);
+        let dialer = Dialer::new(self.tally.clone(), self.addresses.clone(), window_bytes, self.probes);
         let opened = timeout(ANSWER_LIMIT, self.open(dialer.clone())).await;
         *locked(&self.last_peer) = dialer.peer();
         let opened = opened.unwrap_or_else(|_| Err(anyhow!("no answer came in {} s", ANSWER_LIMIT.as_secs())));

@@ -28,11 +28,28 @@ const IPV4_HEADER_BYTES: usize = 52;
 const IPV6_HEADER_BYTES: usize = 72;
 /// The packets without data that open and close a connection, each way.
 const HANDSHAKE_PACKETS: usize = 3;
-/// An idle connection is probed this often. A server gives up on an answer that it cannot deliver for about a minute,
-/// and only a probe then shows that the long poll is over.
-const PROBE_GAP: Duration = Duration::from_secs(240);
-/// A probe that is not answered is repeated after this long, so many times.
-const PROBE_RETRIES: (Duration, u32) = (Duration::from_secs(15), 8);
+
+/// How an idle connection is probed. Only a probe shows that a long poll is over because a NAT has forgotten it, or because
+/// the server has given up on an answer that it could not deliver.
+#[derive(Clone, Copy)]
+pub struct Probes {
+    gap: Duration,
+    /// One that is not answered is repeated after this long, so many times.
+    retries: (Duration, u32),
+}
+
+impl Probes {
+    /// These find a lost connection within two minutes, for 100 kB a day.
+    const PROMPT: Self = Self { gap: Duration::from_secs(90), retries: (Duration::from_secs(4), 4) };
+    /// These take six minutes, for 37 kB a day and fewer new connections.
+    const THRIFTY: Self = Self { gap: Duration::from_secs(240), retries: (Duration::from_secs(15), 8) };
+    /// Prompt probes take a twentieth of this. A smaller budget needs its upkeep for the polls themselves.
+    const AMPLE_BUDGET_BYTES: u64 = 2_000_000;
+
+    pub fn within(budget_bytes: Option<u64>) -> Self {
+        if budget_bytes.is_some_and(|bytes| bytes < Self::AMPLE_BUDGET_BYTES) { Self::THRIFTY } else { Self::PROMPT }
+    }
+}
 
 /// The bytes that have not been billed yet.
 #[derive(Default)]
@@ -58,6 +75,7 @@ pub struct Dialer {
     tally: Arc<Tally>,
     /// About how much the server can send that is never read, if that is limited.
     window_bytes: Option<usize>,
+    probes: Probes,
     /// Its own address and its peer's, once it is open.
     ends: Arc<OnceLock<(IpAddr, SocketAddr)>>,
     addresses: Addresses,
@@ -65,8 +83,8 @@ pub struct Dialer {
 }
 
 impl Dialer {
-    pub fn new(tally: Arc<Tally>, addresses: Addresses, window_bytes: Option<usize>) -> Self {
-        Self { tally, window_bytes, ends: Arc::default(), addresses, intake: Arc::default() }
+    pub fn new(tally: Arc<Tally>, addresses: Addresses, window_bytes: Option<usize>, probes: Probes) -> Self {
+        Self { tally, window_bytes, probes, ends: Arc::default(), addresses, intake: Arc::default() }
     }
 
     pub fn peer(&self) -> Option<IpAddr> {
@@ -93,14 +111,14 @@ impl Service<Uri> for Dialer {
     }
 
     fn call(&mut self, uri: Uri) -> Self::Future {
-        let Self { tally, window_bytes, ends, addresses, intake } = self.clone();
+        let Self { tally, window_bytes, probes, ends, addresses, intake } = self.clone();
         let mut connector = HttpConnector::new_with_resolver(addresses);
         connector.enforce_http(false);
         connector.set_nodelay(true);
         connector.set_recv_buffer_size(window_bytes);
-        connector.set_keepalive(Some(PROBE_GAP));
-        connector.set_keepalive_interval(Some(PROBE_RETRIES.0));
-        connector.set_keepalive_retries(Some(PROBE_RETRIES.1));
+        connector.set_keepalive(Some(probes.gap));
+        connector.set_keepalive_interval(Some(probes.retries.0));
+        connector.set_keepalive_retries(Some(probes.retries.1));
         // It is shared out among a name's addresses, so one that is silent does not keep the others from being tried.
         connector.set_connect_timeout(Some(ANSWER_LIMIT));
         Box::pin(async move {
@@ -110,7 +128,7 @@ impl Service<Uri> for Dialer {
             let header_bytes = if own.is_ipv4() { IPV4_HEADER_BYTES } else { IPV6_HEADER_BYTES };
             tally.received.fetch_add(HANDSHAKE_PACKETS * header_bytes, Relaxed);
             ends.get_or_init(|| (own, peer));
-            Ok(TokioIo::new(Metered { stream, tally, intake, header_bytes, read_at: Instant::now() }))
+            Ok(TokioIo::new(Metered { stream, tally, intake, header_bytes, probes, read_at: Instant::now() }))
         })
     }
 }
@@ -120,6 +138,7 @@ pub struct Metered {
     tally: Arc<Tally>,
     intake: Arc<Intake>,
     header_bytes: usize,
+    probes: Probes,
     read_at: Instant,
 }
 
@@ -152,7 +171,7 @@ impl AsyncRead for Metered {
         ready!(Pin::new(&mut self.stream).poll_read(cx, buffer))?;
         self.count(buffer.filled().len() - before, &self.tally.received, &self.tally.sent);
         let idle = std::mem::replace(&mut self.read_at, Instant::now()).elapsed();
-        let probe_bytes = idle.div_duration_f64(PROBE_GAP) as usize * self.header_bytes;
+        let probe_bytes = idle.div_duration_f64(self.probes.gap) as usize * self.header_bytes;
         [&self.tally.sent, &self.tally.received].iter().for_each(|bytes| _ = bytes.fetch_add(probe_bytes, Relaxed));
         Poll::Ready(self.intake.add(buffer.filled().len() - before))
     }

@@ -58,6 +58,9 @@ struct Poller<'a> {
     have_heartbeats_failed: bool,
     /// The best that the mirror has had of each class, as far as the node has verified it.
     best: BTreeMap<ClassId, (Version, u32)>,
+    /// How many more heads may change without progress, and cost nothing. Each release that replaces another earns a burst of
+    /// them, since an honest mirror then drops the former ones and their payloads, one head at a time.
+    earned: u32,
     lacked: Option<String>,
     /// How many held polls in a row have ended in an error.
     cuts: u32,
@@ -67,6 +70,8 @@ enum Answer {
     Head,
     Heartbeats,
     Unchanged,
+    /// The poll was given up, since a heartbeat is needed before its end.
+    Overtaken,
 }
 
 pub async fn run(session: &Session) -> Infallible {
@@ -82,6 +87,7 @@ pub async fn run(session: &Session) -> Infallible {
         heartbeats_at,
         have_heartbeats_failed,
         best,
+        earned: 0,
         lacked,
         cuts,
     };
@@ -115,9 +121,8 @@ impl Poller<'_> {
         while !session.ask(is_paid).await {
             sleep(CACHED).await;
         }
-        let awaits = session.ask(|wiring| wiring.node().awaits_heartbeat()).await;
-        let confirm =
-            if awaits || self.have_heartbeats_failed { source.poll.min(source.confirm) } else { source.confirm };
+        let awaits = session.ask(|wiring| is_heartbeat_awaited(wiring)).await;
+        let confirm = if awaits || self.have_heartbeats_failed { source.hurried_confirm() } else { source.confirm };
         // An unanswered poll lasts as long as it asked to be held, so a server that has held none is asked for little.
         let wait = source.wait.min(if self.holds { confirm } else { confirm.min(HELD) });
         if may_wait && self.tag.is_some() {
@@ -140,9 +145,12 @@ impl Poller<'_> {
             session.note(Topic::LongPolls, (self.cuts > 1).then(|| problem.into()));
         }
         let answer = answer?;
+        if matches!(answer, Answer::Overtaken) {
+            return Ok(());
+        }
         locked(&session.health).is_up = true;
         session.note(Topic::Head, None);
-        let is_news = matches!(answer, Answer::Head) && self.is_progress().await;
+        let is_news = matches!(answer, Answer::Head) && (self.is_progress().await || self.spend_earned());
         self.judge_head().await;
         if wait.is_some() && !matches!(answer, Answer::Head) {
             self.holds = was_held || matches!(answer, Answer::Heartbeats);
@@ -166,7 +174,10 @@ impl Poller<'_> {
             self.tag.as_ref().zip(wait).map(|(tag, wait)| format!("?after={tag}&wait={}{round}", wait.as_secs()));
         let (path, header) = (format!("{HEAD}{}", query.unwrap_or_default()), self.etag.clone());
         let header = header.map(|etag| (IF_NONE_MATCH, etag));
-        let reply = self.session.client.get(&path, header, wait.unwrap_or_default()).await;
+        let reply = tokio::select! {
+            reply = self.session.client.get(&path, header, wait.unwrap_or_default()) => reply,
+            () = overtaken(self.session), if wait > Some(self.session.source.hurried_confirm()) => return Ok(Answer::Overtaken),
+        };
         if reply.is_err() && wait.is_some() {
             // A cache's worker that has died keeps its lock on that address. All who were waiting there choose the same next.
             self.round = Some(Head::tag(path.as_bytes()));
@@ -199,7 +210,7 @@ impl Poller<'_> {
         Ok(Answer::Head)
     }
 
-    /// Whether the head has something genuine that none before it had. Only that makes its poll free, or a mirror could
+    /// Whether the head has something genuine that none before it had. Only that makes polls free, or a mirror could
     /// spend a device's bytes by changing its head without end.
     async fn is_progress(&mut self) -> bool {
         let head = self.session.head.borrow().clone();
@@ -211,9 +222,16 @@ impl Poller<'_> {
         for entry in verified.await {
             let (best, rank) = (self.best.entry(entry.class).or_default(), (entry.version, entry.given.count_ones()));
             is_progress |= rank > *best;
+            if best.0 != Version::NONE && rank.0 > best.0 {
+                self.earned = self.earned.saturating_add(BURST);
+            }
             *best = rank.max(*best);
         }
         is_progress
+    }
+
+    fn spend_earned(&mut self) -> bool {
+        self.earned.checked_sub(1).inspect(|left| self.earned = *left).is_some()
     }
 
     /// Another link may be quicker than the mirror, so it is behind only if it lacks the same at two polls in a row.
@@ -247,6 +265,20 @@ impl Poller<'_> {
         let problem =
             is_stale.map_or_else(|error| Some(format!("{error:#}")), |is_stale| is_stale.then(|| STALE.into()));
         self.session.note(Topic::Heartbeats, problem);
+    }
+}
+
+/// Whether the node needs a fresh heartbeat, or a peer does and the budget can spare it.
+fn is_heartbeat_awaited(wiring: &Wiring) -> bool {
+    let node = wiring.node();
+    node.awaits_heartbeat() || (wiring.allowance().ordinary_bytes > 0 && node.peer_awaits_heartbeat(wiring.now))
+}
+
+/// Ends once a heartbeat is awaited, but no sooner than a hurried poll would, so that no peer can make polls more frequent.
+async fn overtaken(session: &Session) {
+    sleep(session.source.hurried_confirm()).await;
+    while !session.ask(|wiring| is_heartbeat_awaited(wiring)).await {
+        sleep(CACHED).await;
     }
 }
 

@@ -49,4 +49,9 @@ impl Source {
         );
         Ok(Self { url: url.trim_end_matches('/').into(), poll, wait, confirm, ca, token })
     }
+
+    /// The longest time without a heartbeat while one is needed.
+    pub(super) fn hurried_confirm(&self) -> Duration {
+        self.poll.min(self.confirm)
+    }
 }

@@ -1,7 +1,10 @@
 //! TLS for a device whose clock may be wrong.
 //!
 //! A certificate must lead to a trusted root and name the host. Its dates pass by the device's clock, or else if it had
-//! not expired when the issuer last signed. Bundles are signed, so TLS guards only the token and what is asked for.
+//! not expired when the issuer last signed. Bundles are signed, so TLS guards only secrets and what is asked for.
+//!
+//! The issuer's clock may have been fast, and only the mirror can bring the correction. So on a link without a secret, the
+//! signed time alone refuses nothing.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -28,7 +31,7 @@ type Certificate = CertificateDer<'static>;
 pub struct Settings {
     ca: Option<PathBuf>,
     roots: Vec<Certificate>,
-    signed_s: Arc<AtomicU64>,
+    dates: Dates,
     /// It is kept while the roots are the same, since it has the sessions that can be resumed.
     pub config: Arc<ClientConfig>,
 }
@@ -38,27 +41,35 @@ struct Verifier {
     strict: Arc<WebPkiServerVerifier>,
     /// The certificates that `ca=` names.
     named: Vec<Certificate>,
+    dates: Dates,
+}
+
+/// What a certificate's dates are judged by, if they fail by the device's clock.
+#[derive(Clone, Debug)]
+pub struct Dates {
     /// The issuer's newest signed time, in seconds since 1970.
-    signed_s: Arc<AtomicU64>,
+    pub signed_s: Arc<AtomicU64>,
+    /// Whether a token or a proxy's password goes to whoever has the certificate's key.
+    pub guards_secret: bool,
 }
 
 impl Settings {
-    pub fn new(ca: Option<PathBuf>, signed_s: Arc<AtomicU64>) -> Result<Self> {
+    pub fn new(ca: Option<PathBuf>, dates: Dates) -> Result<Self> {
         let roots = read_roots(ca.as_deref())?;
-        Ok(Self { config: config(&roots, ca.is_some(), signed_s.clone())?.into(), ca, roots, signed_s })
+        Ok(Self { config: config(&roots, ca.is_some(), dates.clone())?.into(), ca, roots, dates })
     }
 
     /// Reads the roots again, and says whether they have changed. After a failure the old ones stay.
     pub fn renew(&mut self) -> Result<bool> {
         let has_changed = read_roots(self.ca.as_deref())? != self.roots;
         if has_changed {
-            *self = Self::new(self.ca.clone(), self.signed_s.clone())?;
+            *self = Self::new(self.ca.clone(), self.dates.clone())?;
         }
         Ok(has_changed)
     }
 }
 
-fn config(certificates: &[Certificate], are_named: bool, signed_s: Arc<AtomicU64>) -> Result<ClientConfig> {
+fn config(certificates: &[Certificate], are_named: bool, dates: Dates) -> Result<ClientConfig> {
     let mut roots = RootCertStore::empty();
     roots.add_parsable_certificates(certificates.iter().cloned());
     ensure!(!roots.is_empty(), "the system has no root certificates; install ca-certificates, or give ca=FILE");
@@ -69,7 +80,7 @@ fn config(certificates: &[Certificate], are_named: bool, signed_s: Arc<AtomicU64
     Ok(ClientConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()?
         .dangerous()
-        .with_custom_certificate_verifier(Arc::new(Verifier { strict, named, signed_s }))
+        .with_custom_certificate_verifier(Arc::new(Verifier { strict, named, dates }))
         .with_no_client_auth())
 }
 
@@ -103,13 +114,18 @@ impl ServerCertVerifier for Verifier {
             outcome => outcome,
         };
         let mut outcome = at(now);
-        if let Err(Error::InvalidCertificate(ExpiredContext { .. } | NotValidYetContext { .. })) = outcome {
-            // The true time is the signed one or later, so look for the first such time at which the chain holds.
-            outcome = at(UnixTime::since_unix_epoch(Duration::from_secs(self.signed_s.load(Ordering::Relaxed))));
-            for _ in 0..MOST_TRIES {
-                let Err(Error::InvalidCertificate(NotValidYetContext { not_before, .. })) = outcome else { break };
-                outcome = at(not_before);
-            }
+        let goes_by_signed_time = match outcome {
+            Err(Error::InvalidCertificate(ExpiredContext { .. })) => true,
+            Err(Error::InvalidCertificate(NotValidYetContext { .. })) => self.dates.guards_secret,
+            _ => false,
+        };
+        if goes_by_signed_time {
+            outcome = at(UnixTime::since_unix_epoch(Duration::from_secs(self.dates.signed_s.load(Ordering::Relaxed))));
+        }
+        // The true time may be later, so look for the first such time at which the chain holds.
+        for _ in 0..MOST_TRIES {
+            let Err(Error::InvalidCertificate(NotValidYetContext { not_before, .. })) = outcome else { break };
+            outcome = at(not_before);
         }
         // The library's words for this have the time in them, and so would be logged anew at every try.
         outcome.map_err(|error| match error {

@@ -1,6 +1,7 @@
 //! Serves a mirror from memory, over HTTP. It knows the mirror's files and nothing else of the daemon.
 
 mod blocks;
+mod places;
 mod routes;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -8,7 +9,7 @@ use std::convert::Infallible;
 use std::net::{SocketAddr, TcpListener};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use driftcast_core::Bytes;
@@ -20,10 +21,11 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, Socket, Type};
 use tokio::net::TcpStream;
 use tokio::runtime::Runtime;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tokio_io_timeout::TimeoutStream;
 
 use self::blocks::Minted;
+use self::places::{Place, Places};
 use super::site::{Block, Site};
 use crate::link::TransportReport;
 
@@ -43,8 +45,7 @@ const MOST_THREADS: usize = 4;
 /// The writer's side of the server.
 pub struct Served {
     shelf: Arc<Shelf>,
-    places: Arc<Semaphore>,
-    most_connections: usize,
+    places: Arc<Places>,
     _runtime: Runtime,
 }
 
@@ -87,33 +88,39 @@ pub fn start(listener: TcpListener, memory_bytes: u64) -> Result<Served> {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     let (head, files, sent_bytes) = Default::default();
     let shelf = Arc::new(Shelf { head, files, minted: Minted::new(memory_bytes), sent_bytes });
-    let places = Arc::new(Semaphore::new(most_connections));
+    let places = Places::new(most_connections);
     let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
     runtime.spawn(accept(listener, shelf.clone(), places.clone()));
-    Ok(Served { shelf, places, most_connections, _runtime: runtime })
+    Ok(Served { shelf, places, _runtime: runtime })
 }
 
-/// A connection beyond the limit is closed at once.
-async fn accept(listener: tokio::net::TcpListener, shelf: Arc<Shelf>, places: Arc<Semaphore>) {
+/// A connection that gets no place, or loses it, is closed at once.
+async fn accept(listener: tokio::net::TcpListener, shelf: Arc<Shelf>, places: Arc<Places>) {
     loop {
-        let Ok((stream, _)) = listener.accept().await else {
+        let Ok((stream, peer)) = listener.accept().await else {
             // Out of descriptors or memory: trying again at once would spin.
             tokio::time::sleep(Duration::from_millis(100)).await;
             continue;
         };
-        if let Ok(place) = places.clone().try_acquire_owned() {
-            let conversation = converse(stream, shelf.clone());
-            tokio::spawn(async move { drop((conversation.await, place)) });
+        if let Some((place, lost)) = places.admit(peer.ip(), Instant::now()) {
+            let shelf = shelf.clone();
+            tokio::spawn(async move {
+                tokio::select! {
+                    _ = converse(stream, shelf, &place) => {}
+                    _ = lost => {}
+                }
+            });
         }
     }
 }
 
-async fn converse(stream: TcpStream, shelf: Arc<Shelf>) -> Result<()> {
+async fn converse(stream: TcpStream, shelf: Arc<Shelf>, place: &Place) -> Result<()> {
     socket2::SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES)?;
     stream.set_nodelay(true)?;
     let mut stream = TimeoutStream::new(stream);
     stream.set_write_timeout(Some(STALL_LIMIT));
     let answer = |request: hyper::Request<_>| async {
+        place.begin_request(Instant::now());
         Ok::<_, Infallible>(routes::answer(request.into_parts().0, &shelf).await)
     };
     let served = http1::Builder::new()
@@ -163,11 +170,11 @@ impl Site for Served {
     }
 
     fn report(&self) -> TransportReport {
-        let (most, free) = (self.most_connections, self.places.available_permits());
+        let (most, taken) = (self.places.most, self.places.taken());
         let problem = format!("it has all {most} connections that its memory and its limit of open files allow");
         TransportReport {
-            peers: most - free,
-            problem: (free == 0).then_some(problem),
+            peers: taken,
+            problem: (taken == most).then_some(problem),
             sent_bytes: self.shelf.sent_bytes.load(Ordering::Relaxed),
             ..TransportReport::default()
         }

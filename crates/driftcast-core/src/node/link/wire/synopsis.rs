@@ -3,7 +3,9 @@
 use std::cmp::Ordering;
 
 use super::Peer;
+use crate::Uptime;
 use crate::node::catalog::Catalog;
+use crate::node::link::tuning::LONGEST_SILENCE_US;
 use crate::node::link::{Context, advert};
 use crate::statement::{Head, Statement};
 use crate::wire::{Advert, ClassFilter, Search, Synopsis};
@@ -17,6 +19,12 @@ const MAX_GUESSES: usize = 4;
 impl Peer {
     pub(super) fn synopsis(&self) -> Option<Synopsis> {
         self.theirs.map(|(theirs, _)| theirs.synopsis)
+    }
+
+    /// Whether the peer needs a heartbeat, and has not been silent for so long that it must have gone.
+    pub fn awaits_heartbeat(&self, now: Uptime) -> bool {
+        self.theirs
+            .is_some_and(|(theirs, at)| theirs.synopsis.awaits_heartbeat && now.since(at) < 2 * LONGEST_SILENCE_US)
     }
 
     pub(super) fn is_peer_holding_back(&self) -> bool {
