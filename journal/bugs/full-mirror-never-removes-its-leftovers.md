@@ -10,3 +10,4 @@ Script: `full_mirror_never_removes_its_leftovers`.
   files. Status fails meanwhile.
 - **Test.** The script.
 - **Cost.** A round's writes wait for its removals. That was not timed.
+- **Test.** The script. It deletes the [reserve](full-mirror-keeps-leftovers-before-a-revocation.md), which would otherwise let it pass without a removal.
