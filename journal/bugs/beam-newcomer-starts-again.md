@@ -19,4 +19,6 @@ Script: `beam_newcomer_starts_again`.
   memory for the steps, and such a device would then never finish.
 - **What remains.** A listener that comes in the old checkpoint's last round starts again, once, so it can need twice the time. The first form of the test
   had 50 KB, which took five minutes at its share, and one truck in seven missed the ten. One that listens only for a minute now and then can start again at each move.
+- **On an overloaded machine** the script ends with "could not test", and the product is not at fault. It needs an edit a second, and each takes 0.2 s of a core.
+  Four copies on one busy core made 0.9 a second, and each ended within 100 s. We guessed that its calls of `device status` took the time, but each takes 0.01 s.
 - **Tests.** `driftcast-core/tests/core/beam_newcomers.rs`, in which a truck comes in every minute. Three of its tests fail without the fix.

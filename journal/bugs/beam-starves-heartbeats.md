@@ -10,6 +10,4 @@ Script: `beam_of_many_classes_starves_heartbeats`.
   340 bytes, and 6% for 64 in frames of 256. The other minimum shares are worked out for the rate that is left. All 8 listeners then had their bundles after 175 s.
 - **Price.** `beam_of_many_classes_misses_ten_minutes` took 544 s in one run, where an earlier build took 484.
 - **Not built.** Sending each heartbeat twice in a row gains nothing for each byte (computed). A code over its pieces would, but 3f2bd40 could not read it.
-- **Still open.** The script failed in one of seven later runs. Of 14 rounds, a third arrive whole, so 0.4% of listeners get none, and 3% of runs with eight.
-  Its random numbers are seeded, but the frames' order follows real time. A mean of 6.9 would make that 0.2% of runs, and take half as much again of the beam,
-  from releases that have little to spare. That has not been tried.
+- **What was left.** 0.4% of listeners still got none. [A second fix](long-heartbeat-is-lost-by-chance.md) mended that.

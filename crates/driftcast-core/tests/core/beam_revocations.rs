@@ -252,15 +252,21 @@ fn an_urgent_rollback_reaches_a_truck_that_has_only_the_wrong_bundle() {
 #[test]
 #[should_panic = "an open bug"]
 fn a_rollback_past_a_bundle_and_a_step_that_the_sender_never_had_goes_before_routine_news() {
-    assert!(rollback_past_unknown_bundle_arrives(true), "an open bug");
+    assert!(rollback_past_unknown_bundle_arrives(true, 0), "an open bug");
+}
+
+#[test]
+fn an_old_revocation_leaves_a_rollback_past_an_unknown_bundle_ahead_of_routine_news() {
+    assert!(rollback_past_unknown_bundle_arrives(true, 3 * 24 * 60));
 }
 
 #[test]
 fn a_rollback_past_a_bundle_that_the_sender_never_had_goes_before_routine_news() {
-    assert!(rollback_past_unknown_bundle_arrives(false));
+    assert!(rollback_past_unknown_bundle_arrives(false, 0));
 }
 
-fn rollback_past_unknown_bundle_arrives(has_step: bool) -> bool {
+/// Another class has had a revocation so many `minutes` before.
+fn rollback_past_unknown_bundle_arrives(has_step: bool, minutes: i64) -> bool {
     let mut sky = Sky::new(BEAMS[0]);
     let good = sky.publish("list", 100_000, false);
     let mut wrong = sky.signer.whole("list", &noise(1, 3000), false);
@@ -268,12 +274,39 @@ fn rollback_past_unknown_bundle_arrives(has_step: bool) -> bool {
     if has_step {
         wrong = sky.signer.step("list", &[wrong.bundle, noise(2, 400)].concat(), false);
     }
-    sky.publish("tolls", 110_000, false);
     sky.publish("drivers", 14, true);
+    sky.wait(minutes);
+    sky.publish("tolls", 110_000, false);
     let rollback = sky.roll_back(&good, &wrong);
     sky.age(0);
     sky.listen(600);
     sky.truck.has(&rollback)
+}
+
+#[test]
+fn an_old_bundle_that_is_made_urgent_goes_before_routine_news() {
+    assert!(old_bundle_made_urgent_arrives(false));
+}
+
+#[test]
+#[should_panic = "an open bug"]
+fn an_old_bundle_that_is_made_urgent_beside_another_revocation_goes_before_routine_news() {
+    assert!(old_bundle_made_urgent_arrives(true), "an open bug");
+}
+
+fn old_bundle_made_urgent_arrives(is_other_urgent: bool) -> bool {
+    let mut sky = Sky::new(BEAMS[0]);
+    let old = sky.publish("list", 100_000, false);
+    sky.wait(3 * 24 * 60);
+    sky.publish("drivers", 14, is_other_urgent);
+    sky.publish("tolls", 110_000, false);
+    let delivery = Delivery { recent_bytes: Some(0), ..old.release.delivery.clone() };
+    let body = ReleaseBody { delivery, ..(*sky.signer.decide(&old, true).release).clone() };
+    let again = sky.signer.sign_body(body, &old.bundle, old.payloads.clone());
+    let again = sky.give(again);
+    sky.age(0);
+    sky.listen(600);
+    sky.truck.has(&again)
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! The core's promises, on nodes joined by a plain lossy channel.
 
 mod airtime;
+mod beam_heartbeats;
 mod beam_newcomers;
 mod beam_revocations;
 mod beams;

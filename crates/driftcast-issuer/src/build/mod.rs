@@ -30,6 +30,8 @@ const TAIL_MAX_BYTES: u64 = 128;
 /// A typical device lacks the steps of this long before a release, or else one step of the usual size.
 const RECENT_MS: i64 = 1_800_000;
 const USUAL_STEPS: usize = 4;
+/// A bundle that is published again counts as lacked until it is this old. A beam treats it as news for as long.
+const ON_ITS_WAY_MS: i64 = 7_200_000;
 
 /// A payload with its bytes and its Merkle cap's.
 pub(crate) type Added = (PayloadSpec, [Bytes; 2]);
@@ -158,10 +160,8 @@ impl<'a> Site<'a> {
         if let Some(start) = start {
             delivery.tail = start.tail(&material);
             delivery.is_carried = start.step.is_empty() && self.recent.first().is_some_and(|it| it.rollout.is_some());
-            let is_repeated = |it: &&Release| it.rollout.is_none() && it.tip() == delivery.tip();
             delivery.recent_bytes = match start.patch_bytes() {
-                // A bundle that is published again may still be on its way. Devices have kept one that they go back to.
-                0 => self.recent.first().filter(is_repeated).map_or(Some(0), |previous| previous.recent_bytes),
+                0 => self.on_its_way(delivery.tip()).map_or(Some(0), |previous| previous.recent_bytes),
                 _ => Some(self.recent_bytes(&material)),
             };
         }
@@ -220,9 +220,20 @@ impl<'a> Site<'a> {
         Some(Start::new(release.delivery.clone(), material, old, bundle))
     }
 
+    /// The previous release, if its bundle is at `tip` and so new that most devices may lack it. They have kept one that
+    /// they go back to.
+    fn on_its_way(&self, tip: u64) -> Option<&Release> {
+        let is_settled = self.recent.iter().any(|it| it.tip() == tip && self.age_ms(it) > ON_ITS_WAY_MS);
+        self.recent.first().filter(|it| it.rollout.is_none() && it.tip() == tip && !is_settled)
+    }
+
+    fn age_ms(&self, release: &Release) -> i64 {
+        self.now.unix_ms() - release.issued.unix_ms()
+    }
+
     fn recent_bytes(&self, material: &Material) -> u64 {
         let steps = material.layout.steps().rev();
-        let is_old = |release: &&Release| self.now.unix_ms() - release.issued.unix_ms() > RECENT_MS;
+        let is_old = |release: &&Release| self.age_ms(release) > RECENT_MS;
         let held = self.recent.iter().find(is_old).map(|release| release.tip());
         let usual = steps.clone().take(USUAL_STEPS);
         let usual_bytes = layout::bytes(usual.clone()) / usual.count().max(1) as u64;

@@ -39,9 +39,8 @@ pub enum Strands {
 }
 
 pub fn strands(release: &Release, view: View<'_>) -> Strands {
-    let is_recent = |gap: &Gap| gap.offset.saturating_add(release.recent_bytes.unwrap_or(0)) >= release.log_len();
     let skips_own_stage = release.staged().is_some_and(|staged| staged.tip() == release.position());
-    let Some(gap) = release.gaps.last().filter(|gap| is_recent(gap) && !skips_own_stage) else { return Strands::No };
+    let Some(gap) = recent_gap(release).filter(|_| !skips_own_stage) else { return Strands::No };
     let undone =
         earlier(release, view).filter(|it| it.tip() > release.log_start && release.offset_of(it.tip()).is_none());
     // A device with a staged bundle also keeps the general one.
@@ -52,6 +51,16 @@ pub fn strands(release: &Release, view: View<'_>) -> Strands {
         Some(undone) if undone.checkpoint.payload == release.checkpoint.payload => Strands::No,
         Some(_) => Strands::Yes,
     }
+}
+
+/// Whether a release only makes an old bundle urgent. Most devices have that, and the others may need all of it.
+pub fn makes_old_bundle_urgent(release: &Release) -> bool {
+    let is_repeat = release.recent_bytes == Some(0) && !release.is_carried && recent_gap(release).is_none();
+    is_repeat && release.decision() == release.urgent
+}
+
+fn recent_gap(release: &Release) -> Option<&Gap> {
+    release.gaps.last().filter(|gap| gap.offset.saturating_add(release.recent_bytes.unwrap_or(0)) >= release.log_len())
 }
 
 fn earlier<'a>(release: &Release, view: View<'a>) -> impl Iterator<Item = &'a Release> {

@@ -274,6 +274,11 @@ impl<'a> DemandBuilder<'a> {
         typical_bytes(release) / 2 <= own_bytes.unwrap_or(0).max(FEW_CHANGES * LEAST_CHANGE_BYTES)
     }
 
+    /// Whether another class has a revocation that is news.
+    fn has_other_revocation(&self, release: &Release) -> bool {
+        releases(self.view).any(|it| it.class != release.class && self.urgency.age(it).is_some())
+    }
+
     fn add_release(&mut self, release: &Release, role: Role) {
         let (age_s, urgent_s) = (self.urgency.release_age_s(release), self.urgency.urgent_age_s(release));
         let urgent_s = if release.is_staged() { f64::INFINITY } else { urgent_s };
@@ -302,11 +307,12 @@ impl<'a> DemandBuilder<'a> {
         let lack = if age_s < NEWS_S { Lack::News } else { later };
         let typical = Group { lack, weight, least_wait_s, claim, is_typical: true, ..behind };
         let recent = Group { lack, weight, claim: on_the_way.filter(|_| release.has_urgent_checkpoint()), ..behind };
-        let strands = checkpoints::strands(release, self.view);
-        let is_other_revocation = |it: &Release| it.class != release.class && it.urgent != Version::NONE;
+        let may_guess = || !self.has_other_revocation(release);
+        let is_old_bundle = age.is_some() && checkpoints::makes_old_bundle_urgent(release) && may_guess();
+        let strands = if is_old_bundle { Strands::Perhaps } else { checkpoints::strands(release, self.view) };
         let stranded = match strands {
             // A patch after a gap has most often only ended a rollout. And a guess takes nothing from a revocation.
-            Strands::Perhaps if typical_bytes > 0 || releases(self.view).any(is_other_revocation) => behind,
+            Strands::Perhaps if typical_bytes > 0 || !may_guess() => behind,
             // Most listeners need only the statement, so a bundle that would be late anyway takes nothing from it.
             _ => Group { claim: on_the_way, is_typical: false, ..typical },
         };

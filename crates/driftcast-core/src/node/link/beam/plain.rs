@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use super::cycle::{Audience, Rhythm};
+use super::heartbeats;
 use super::item::Item;
 use super::lane::Site;
 use super::rotation::Rotation;
@@ -114,7 +115,9 @@ impl Plain {
     /// Replaces the frames with the next statement's. There are none if it is too large for the link.
     fn begin_statement(&mut self, counters: &mut Counters) {
         let place = self.next_statement % self.statements.len();
-        self.frames = wire::statement_frames(&self.statements[place], self.mtu).unwrap_or_default().into();
+        let frames = wire::statement_frames(&self.statements[place], self.mtu).unwrap_or_default();
+        let copies = heartbeats::copies(&self.statements[place], frames.len());
+        self.frames = frames.into_iter().flat_map(|frame| vec![frame; copies]).collect();
         (self.next_statement, self.statement_frames, self.cycles) = (place + 1, self.frames.len(), Some(0));
         counters.refused.too_large_for_link += u64::from(self.frames.is_empty());
         counters.sent_statement_bytes += self.frames.iter().map(|frame| frame.len() as u64).sum::<u64>();
