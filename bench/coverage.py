@@ -32,12 +32,14 @@ def report(program: str, units: list[Json], folder: Path, age_s: float) -> list[
             it
             | {
                 "age_s": min(it["age_s"], age_s - 1),
+                "is_undated": False,
                 "passers": [at for at in it["passers"] if at["age_s"] < age_s],
             }
             for it in unit["releases"]
         ]
+        # The simulated clock has ended in the past.
         (file := folder / f"unit-{number}.json").write_text(
-            json.dumps(unit | {"releases": releases})
+            json.dumps(unit | {"releases": releases, "counted_unix_s": 2**40})
         )
         command += ["--from", str(file)]
     return list(json.loads(subprocess.check_output(command))["releases"])

@@ -60,7 +60,7 @@ Earlier releases' curves would make a steadier guess, but would hide a release t
 ## What is left
 
 - A thousand trucks give about 14 passes in five minutes, so one reading in mid-spread has a computed standard error of 13 points.
-- The count of guests leads the truth by the time that an activation takes.
+- The count of guests [trails the truth](bugs/gateway-counted-a-truck-before-activation.md) by up to 15 s at a crowded gateway.
 - A truck of 3f2bd40 that lacks one class can be unknown for routine releases of others.
 - A radio cannot tell whether any unit counts, so a device's adverts name its rejections in every fleet.
 - Curves are not saved across a restart, and a mirror's clients are not counted.

@@ -22,4 +22,16 @@ The staged version is in no digest, so a gateway cannot see it. Only devices ins
 - The counts are a second breakdown of the general release's devices, and not a release of their own. Such a release would be shown as the
   newest, with 95% of the fleet behind.
 
-A device of 3f2bd40 counts as unknown at a gateway, since it tells no gaps, and as outside the stage on a radio. A device names at most four gaps, so it is unknown in any further stages.
+A device of 3f2bd40 counts as unknown at a gateway, since it tells no gaps, and as outside the stage on a radio.
+
+## More than four rollouts
+
+A device names at most four gaps. These options were weighed on paper.
+
+| Option | Bytes for 64 rollouts | Why not |
+|---|---|---|
+| A longer list | about 770 | A gateway of c853730 drops the whole keepalive. |
+| Gaps take turns | about 50 in each of 16 keepalives | The gateway must merge them, and never learns that a device is outside a stage. |
+| **A map in the form of a gap** | at most 32 | chosen |
+
+A map has two bits for each of 32 rollouts. In place of a class it has a hash of those rollouts, so a device that knows other rollouts than the gateway is unknown, and never misread.

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use super::Node;
-use super::coverage::{Claim, Coverage, Digests, Gap, Gaps, Ledger};
-use super::link::{needy, synopsis};
+use super::coverage::{Claim, Coverage, Digests, Gaps, Ledger};
+use super::link::synopsis;
 use crate::Now;
 
 impl Node {
@@ -32,30 +32,25 @@ impl Node {
 
     /// What has been counted, with these as the present guests. `None` unless the node is counting.
     pub fn coverage(&self, now: Now, claims: &BTreeMap<Claim, u32>) -> Option<Coverage> {
-        Some(self.state.ledger.as_ref()?.coverage(now.uptime, &self.state.catalog, claims))
+        Some(self.state.ledger.as_ref()?.coverage(now.uptime, self.time_ms(now), &self.state.catalog, claims))
     }
 
     /// The classes that the device takes, and whose newest known release is not active or has a stage that it is in.
+    /// An issuer's node tells only what it is.
     pub fn gaps(&self) -> Gaps {
         let sources = self.state.for_status();
-        let gaps = sources.catalog.classes.values().filter_map(|class| {
-            Some((Gap::of_class(class, sources.setbacks)?, class.lacks_urgent(class.newest.as_ref()?.urgent)))
-        });
-        Gaps::new(gaps.collect())
+        Gaps::new(sources.catalog, sources.setbacks)
     }
 
-    /// Whether the device is at work on a release, and needs no more symbols for any.
-    pub fn is_finishing(&mut self) -> bool {
-        let view = self.state.for_links().0;
-        let is_at_work = !view.wanted.is_empty() || view.catalog.classes.values().any(|class| class.work.busy);
-        is_at_work && !needy(view).any(|(wanted, _)| !view.is_being_checked(wanted.id))
+    fn time_ms(&self, now: Now) -> Option<i64> {
+        let mut clock = self.state.for_status().clock;
+        clock.observe(now);
+        clock.time_ms(super::clock::millis(now.uptime))
     }
 
     pub(super) fn follow_releases(&mut self, now: Now) {
         let Some(mut ledger) = self.state.ledger.take() else { return };
-        let (catalog, mut clock) = (&self.state.catalog, self.state.for_status().clock);
-        clock.observe(now);
-        let time_ms = clock.time_ms(super::clock::millis(now.uptime));
+        let (catalog, time_ms) = (&self.state.catalog, self.time_ms(now));
         ledger.follow(catalog, (self.digest(), synopsis(catalog).urgent_digest), now.uptime, time_ms);
         self.state.ledger = Some(ledger);
     }

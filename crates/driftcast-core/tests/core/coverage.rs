@@ -1,6 +1,6 @@
 //! What a roadside unit counts of the devices that pass it.
 
-use driftcast_core::node::{Claim, Config, Counts, Coverage, Point, Profile, StageCounts};
+use driftcast_core::node::{Claim, Config, Counts, Coverage, Gaps, Point, Profile, StageCounts};
 use driftcast_core::statement::SigningKey;
 use driftcast_core::wire::{Advert, Lacking, PeerState};
 use driftcast_core::{Timestamp, Version};
@@ -160,6 +160,42 @@ fn a_guest_that_goes_on_lacking_one_revocation_is_counted_once_it_has_another() 
         let releases = gateway.node.coverage(gateway.now, &[(claim.clone(), 1)].into()).unwrap().releases;
         assert_eq!([0, 1].map(|place| releases[place].guests[0].counts), [BEHIND, counts]);
     }
+}
+
+#[test]
+fn a_guest_is_counted_in_every_rollout_and_in_none_by_a_map_of_others() {
+    let mut signer = Signer::new(1400, 0);
+    let audience = |number: usize| if number.is_multiple_of(3) { "group:others" } else { "group:pilot" };
+    let mut rollouts = Vec::from_iter((0..41).map(|number| {
+        let [old, new] =
+            [0, 100].map(|seed| signer.whole(&format!("c{number}"), &noise(seed + number as u64, 20), false));
+        signer.stage([&old, &new], audience(number), (number % 3 == 1).then_some(2 * START_MS))
+    }));
+    let unheard = rollouts.pop().unwrap();
+    let config = Profile { groups: ["pilot".parse().unwrap()].into(), ..Profile::default() };
+    let truck = Device::with_config(&signer, 2, radio(1400), config);
+    truck.files().has_checks = true;
+    truck.files().rejected = Some(rollouts[2][1].release.version);
+    let truck = rollouts.iter().flatten().fold(truck, Device::holding);
+    let gateway = unit(&signer, &Vec::from_iter(rollouts.iter().map(|[general, _]| general)));
+    let (mut claim, mut frame) = (Claim::default(), Vec::new());
+    truck.node.gaps().write(&mut frame);
+    claim.hear_digest(gateway.node.digests().unwrap(), truck.node.digest());
+    claim.hear_gaps(Gaps::take(&mut &frame[..]).unwrap());
+    let counted = |gateway: &Device| {
+        let releases = gateway.node.coverage(gateway.now, &[(claim.clone(), 1)].into()).unwrap().releases;
+        Vec::from_iter(releases.iter().take(rollouts.len()).map(|release| release.guests[0].counts))
+    };
+    let staged = |number: usize| match number % 3 {
+        0 => StageCounts { outside: 1, ..NO_STAGE },
+        1 => StageCounts { waiting: 1, ..NO_STAGE },
+        _ if number == 2 => StageCounts { rejected: 1, ..NO_STAGE },
+        _ => StageCounts { running: 1, ..NO_STAGE },
+    };
+    let right = Vec::from_iter((0..rollouts.len()).map(|number| Counts { staged: staged(number), ..CURRENT }));
+    assert_eq!(counted(&gateway), right);
+    let later = counted(&gateway.holding(&unheard[0]));
+    assert!(later != right && later.iter().zip(&right).all(|(counts, right)| [*right, CURRENT].contains(counts)));
 }
 
 #[test]

@@ -109,17 +109,30 @@ impl<const N: usize> Place<'_, N> {
 
     /// Whether the signer cannot have known of a lower release that is or includes the `urgent` version.
     pub fn overlooks(&self, urgent: Version) -> bool {
-        self.lineage.leaves_out(urgent, self.id().version) && ![self.urgent(), self.rank.urgent].contains(&urgent)
+        let mut spots = self.lineage.unseen(self.id().version);
+        spots.any(|spot| spot.has(urgent)) && ![self.urgent(), self.rank.urgent].contains(&urgent)
+    }
+
+    /// The versions among which its signer knew of no urgent one, except perhaps [`Self::urgent`].
+    pub fn unseen(&self) -> impl Iterator<Item = BlindSpot> {
+        self.lineage.unseen(self.id().version)
     }
 }
 
 /// The versions between two, among which a restored issuer knew of no urgent one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct BlindSpot {
     /// The decision that it made without knowing them.
     pub before: Version,
     /// The highest urgent version below that one which it knows, or [`Version::NONE`].
     pub after: Version,
+}
+
+impl BlindSpot {
+    /// Whether `version` lies between the two.
+    pub fn has(&self, version: Version) -> bool {
+        self.after < version && version < self.before
+    }
 }
 
 /// The start of a delegate's public key, or zeros for any key of the issuer's.
@@ -173,13 +186,12 @@ pub struct Lineage {
 }
 
 impl Lineage {
-    /// Whether the signer cannot have known of the `urgent` version: it is above every parent of the decision that was
-    /// `first` signed with that version, or in a blind spot.
-    fn leaves_out(&self, urgent: Version, first: Version) -> bool {
-        let is_covered = |id: &DecisionId| (urgent..=first).contains(&id.version);
-        let is_above = self.replaces.as_ref().is_some_and(|ids| !ids.iter().any(is_covered));
-        (urgent != Version::NONE && is_above)
-            || self.blind_spots.iter().any(|spot| spot.after < urgent && urgent < spot.before)
+    /// The urgent versions of which the signer cannot have known: those above every parent of the decision that was
+    /// `first` signed with that version, and those in a blind spot.
+    fn unseen(&self, first: Version) -> impl Iterator<Item = BlindSpot> {
+        let highest = move |ids: &Vec<DecisionId>| ids.iter().map(|id| id.version).filter(|it| *it <= first).max();
+        let above = move |ids| BlindSpot { after: highest(ids).unwrap_or(Version::NONE), before: Version(u64::MAX) };
+        self.replaces.iter().map(above).chain(self.blind_spots.iter().copied())
     }
 
     /// Versions are written as their distance below the release's `decision`, which takes half of the bytes.

@@ -54,6 +54,13 @@ pub enum Uptake {
     Rejected = 3,
 }
 
+impl Uptake {
+    /// From its two bits. Both are zero for a device outside the stage.
+    pub fn from_code(code: u64) -> Option<Self> {
+        [Self::Waiting, Self::Running, Self::Rejected].into_iter().find(|it| *it as u64 == code)
+    }
+}
+
 /// The sender's [`Uptake`] of each entry of a page. The low bits are in one number, and the high bits in the other.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stages([u64; 2]);
@@ -68,7 +75,7 @@ impl Stages {
     /// `None` if the entry has no rollout, or the sender is outside its audience.
     pub fn at(self, place: u32) -> Option<Uptake> {
         let [low, high] = self.0.map(|bits| bits.unbounded_shr(place) & 1);
-        [Uptake::Waiting, Uptake::Running, Uptake::Rejected].into_iter().find(|it| *it as u64 == high << 1 | low)
+        Uptake::from_code(high << 1 | low)
     }
 }
 

@@ -5,8 +5,8 @@ use serde::Serialize;
 
 use super::moment::{GOAL, Moment};
 
-/// A guest acknowledges a push before it activates it, and tells of any trouble within this time. So a count must hold
-/// for this long.
+/// A guest of an earlier release counts once it acknowledges a push, and tells of any trouble within this time. So a
+/// count must hold for this long.
 const SETTLING_S: u32 = 20;
 /// Fewer passers-by than this fit almost any curve.
 const LEAST_SAMPLE: u64 = 20;

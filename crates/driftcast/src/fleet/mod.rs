@@ -1,5 +1,6 @@
 //! `fleet report`: joins the counts of gateways and roadside units into one page. See `journal/coverage.md`.
 
+mod ages;
 mod chart;
 mod estimate;
 mod forecast;

@@ -76,7 +76,7 @@ fn name(release: &ReleaseReport) -> Markup {
 
 fn panels(report: &Report, release: &ReleaseReport) -> Markup {
     let age_s = release.age_s;
-    let late = report.sources.iter().filter(|source| source.counted_s.is_some_and(|it| it < age_s)).count();
+    let late = report.sources.iter().filter(|source| source.started_after(age_s)).count();
     html! {
         div.panels {
             (panel("Connected trucks", "at gateways", release.guests.as_ref(), 0, age_s))
@@ -98,7 +98,7 @@ fn panel(title: &str, sample: &str, estimate: Option<&Estimate>, from_s: u32, ag
                 p {
                     strong class=(tone(latest)) { (percent(latest.share)) } " of " (number(latest.sample)) " " (sample)
                     @if let Some(range) = words::range(latest) { span.muted { " · range " (range) } }
-                    @if latest.age_s < age_s { b { " · as of " (span((age_s - latest.age_s).into())) " ago" } }
+                    @if let Some(as_of) = words::as_of(latest, age_s) { b { " · " (as_of) } }
                 }
                 (bar(&kinds(latest.counts)))
                 (key(&kinds(latest.counts)))

@@ -12,18 +12,20 @@ use serde::Serialize;
 
 use super::estimate::Estimate;
 use super::sources::{Answer, newest_of};
-use super::unlisted;
+use super::{ages, unlisted};
 use crate::words::span;
 
 /// Room for the newest release and the latest urgent one of every class that a fleet can ever have had.
 const MAX_ROWS: usize = 2 * MAX_NAMES;
+/// Counts of this age get a warning.
+const OLD_COUNTS_S: u32 = 60;
 
 const CAVEATS: [&str; 6] = [
     "Trucks that no source has heard are unknown. They are in no figure here, and are the likeliest to be behind.",
     "The counts are what devices say, unsigned. A liar can skew them either way.",
     "A release that no source has heard of is shown only if the file given with --trust lists it.",
     "Connected trucks are counted once at each gateway that they use. One that has gone is counted for about five more minutes.",
-    "A connected truck counts as having a release once it has received it. If it cannot activate it, that shows within 20 s.",
+    "A connected truck can take 20 s to show that a release is active. One with an older program counts once it has received it.",
     "Passers-by are a sample, in which trucks that drive more weigh more. Their ranges allow only for chance.",
 ];
 
@@ -48,6 +50,8 @@ pub struct SourceReport {
     /// Why it is left out.
     pub problem: Option<String>,
     pub counted_s: Option<u32>,
+    /// How long ago it counted, which is 0 unless it is a saved copy.
+    pub age_s: Option<u32>,
     pub guests: Option<u32>,
     /// The classes of which another source knows a newer release.
     pub behind_in: Vec<ClassName>,
@@ -79,6 +83,8 @@ impl Report {
         let commonest = || all().rev().max_by_key(|it| all().filter(|other| other.fleet == it.fleet).count());
         let fleet = fleet.or_else(|| Some(commonest()?.fleet.clone())).unwrap_or_default();
         let mut counted = Vec::from_iter(all().filter(|it| it.fleet == fleet));
+        let now_unix_s = ages::now_unix_s();
+        let counts_age_s = counted.iter().map(|source| ages::of_counts(source, now_unix_s)).min().unwrap_or(0);
         let uncounted = unlisted::releases(&counted, trust);
         counted.push(&uncounted);
         let unreleased = unlisted::classes(&counted, trust.map(|file| &file.trust));
@@ -92,12 +98,12 @@ impl Report {
         let urgent = newest_of(counted.iter().flat_map(|source| &source.releases).filter(|it| it.is_urgent));
         let is_needed = |it: &ReleaseCoverage| is_newest(it) || urgent.get(&it.class) == Some(&it.version);
         kept.sort_by_key(|parts| (!is_needed(parts[0].1), !parts[0].1.is_urgent));
-        let join = |parts: &Vec<(_, _)>| ReleaseReport::join(parts, is_newest(parts[0].1), &counted);
+        let join = |parts: &Vec<(_, _)>| ReleaseReport::join(parts, is_newest(parts[0].1), &counted, counts_age_s);
         let mut releases = Vec::from_iter(kept.iter().take(MAX_ROWS).map(join));
         releases.sort_by_key(|release| Reverse((release.issued_unix_s, release.version)));
         let mut latest = Vec::from_iter(kept.iter().map(|parts| parts[0].1).filter(|release| is_newest(release)));
         latest.sort_by_key(|release| &release.class);
-        let sources = answers.iter().map(|answer| SourceReport::of(answer, &fleet, &latest)).collect();
+        let sources = answers.iter().map(|answer| SourceReport::of(answer, &fleet, &latest, now_unix_s)).collect();
         let made = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
         Self { fleet, made, sources, releases, unreleased, caveats: CAVEATS }
     }
@@ -119,7 +125,7 @@ impl Report {
 }
 
 impl SourceReport {
-    fn of((from, answer): &Answer, fleet: &str, newest: &[&ReleaseCoverage]) -> Self {
+    fn of((from, answer): &Answer, fleet: &str, newest: &[&ReleaseCoverage], now_unix_s: u64) -> Self {
         let left_out = |problem| Self { from: from.clone(), problem: Some(problem), ..Self::default() };
         match answer {
             Err(error) => left_out(format!("{error:#}")),
@@ -131,6 +137,7 @@ impl SourceReport {
                     from: from.clone(),
                     problem: None,
                     counted_s: Some(*counted_s),
+                    age_s: Some(ages::of_counts(source, now_unix_s)),
                     guests: Some(*guests),
                     behind_in,
                 }
@@ -139,14 +146,22 @@ impl SourceReport {
     }
 
     pub fn warning(&self) -> Option<String> {
-        match (&self.problem, &self.behind_in[..]) {
-            (Some(problem), _) => Some(format!("is left out: {problem}")),
-            (None, []) => None,
-            (None, [class]) => Some(format!("has not heard of the newest release of {class}")),
-            (None, [class, more @ ..]) => {
+        let left_out = self.problem.as_ref().map(|problem| format!("is left out: {problem}"));
+        let old = self.age_s.filter(|age_s| *age_s >= OLD_COUNTS_S);
+        let old = old.map(|age_s| format!("has counts from {} ago", span(age_s.into())));
+        let behind = match &self.behind_in[..] {
+            [] => None,
+            [class] => Some(format!("has not heard of the newest release of {class}")),
+            [class, more @ ..] => {
                 Some(format!("has not heard of the newest releases of {class} and {} more", more.len()))
             }
-        }
+        };
+        [left_out, old, behind].into_iter().flatten().reduce(|first, second| format!("{first}, and {second}"))
+    }
+
+    /// Whether it began to count after a release of this age was published.
+    pub fn started_after(&self, age_s: u32) -> bool {
+        self.counted_s.zip(self.age_s).is_some_and(|(counted_s, ago_s)| counted_s.saturating_add(ago_s) < age_s)
     }
 
     pub fn counted_for(&self) -> Option<String> {
@@ -155,20 +170,31 @@ impl SourceReport {
 }
 
 impl ReleaseReport {
-    fn join(parts: &[(&Coverage, &ReleaseCoverage)], is_newest: bool, counted: &[&Coverage]) -> Self {
+    /// The freshest source counted `counts_age_s` ago, and the curves end there.
+    fn join(
+        parts: &[(&Coverage, &ReleaseCoverage)],
+        is_newest: bool,
+        counted: &[&Coverage],
+        counts_age_s: u32,
+    ) -> Self {
         // The median keeps one wrong clock from moving the present.
         let mut by_age = Vec::from_iter(parts.iter().map(|(_, release)| *release));
         by_age.sort_by_key(|release| release.age_s);
         let release = by_age[by_age.len() / 2];
-        let &ReleaseCoverage { ref class, version, is_urgent, retires, issued_unix_s, age_s, .. } = release;
+        let &ReleaseCoverage { ref class, version, retires, issued_unix_s, age_s, .. } = release;
+        let is_urgent = by_age.iter().any(|it| it.is_urgent);
+        let last_points = by_age.iter().flat_map(|it| it.guests.last().into_iter().chain(it.passers.last()));
+        let end_s = last_points.map(|it| it.age_s).fold(age_s.saturating_sub(counts_age_s), u32::max).min(age_s);
+        let known = Vec::from_iter(counted.iter().flat_map(|it| &it.releases).filter(|it| it.reaches(release)));
         // A source counts a truck with any higher version as having it, which is wrong if one of those leaves it out.
-        let is_left_out = counted.iter().flat_map(|source| &source.releases).any(|it| it.leaves_out(release));
+        let is_left_out = known.iter().any(|it| it.leaves_out(release));
         let (parts, by_age) = if is_left_out { (&[][..], Vec::new()) } else { (parts, by_age) };
         let has_counts =
             |source: &Coverage| source.releases.iter().any(|it| it.reaches(release) && release.reaches(it));
         let others = counted.iter().filter(|source| is_left_out || !has_counts(source));
-        let others = others.map(|source| inferred_guests(source, release)).sum();
-        let (guests, passers) = (Estimate::of_guests(parts, others, age_s), Estimate::of_passers(&by_age, age_s));
+        let heirs_from = heirs_from(&known, release);
+        let others = others.map(|source| inferred_guests(source, release, heirs_from)).sum();
+        let (guests, passers) = (Estimate::of_guests(parts, others, end_s), Estimate::of_passers(&by_age, end_s));
         let staged = release.staged.clone().filter(|_| is_newest);
         Self {
             class: class.clone(),
@@ -186,14 +212,25 @@ impl ReleaseReport {
     }
 }
 
+/// The lowest version that may include `release`, among the `later` ones of all sources. What follows a release that
+/// overlooks it lacks it too, until one joins the two sides.
+fn heirs_from(later: &[&ReleaseCoverage], release: &ReleaseCoverage) -> Version {
+    let Some(rival) = later.iter().filter(|it| it.overlooks(release)).map(|it| it.version).max() else {
+        return Version::NONE;
+    };
+    let joining = later.iter().filter(|it| it.joins && it.version > rival);
+    joining.map(|it| it.version).min().unwrap_or(Version(u64::MAX))
+}
+
 /// The guests of a source that has no counts of a release, which must not drop out of its share. If the source has not
 /// heard of it they are behind, since one that had it would have brought it.
-fn inferred_guests(source: &Coverage, release: &ReleaseCoverage) -> Counts {
+fn inferred_guests(source: &Coverage, release: &ReleaseCoverage, heirs_from: Version) -> Counts {
     let later = Vec::from_iter(source.releases.iter().filter(|it| it.reaches(release)));
     if has_not_heard(source, release) {
         return Counts { behind: source.guests, ..Counts::default() };
     }
-    let heirs = later.iter().rev().take_while(|it| it.version > release.version && !it.leaves_out(release));
+    let may_be_heir = |it: &ReleaseCoverage| it.version > release.version && it.version >= heirs_from;
+    let heirs = later.iter().rev().take_while(|it| may_be_heir(it) && !it.leaves_out(release));
     let current = heirs.last().and_then(|first| first.guests.last()).map_or(0, |point| point.counts.current);
     Counts { current, unknown: source.guests.saturating_sub(current), ..Counts::default() }
 }

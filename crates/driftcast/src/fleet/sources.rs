@@ -9,6 +9,7 @@ use driftcast_core::node::{Coverage, Point, ReleaseCoverage};
 use driftcast_core::{ClassName, Version};
 use tokio::sync::Semaphore;
 
+use super::ages;
 use crate::files;
 use crate::link::{LinkSpec, Medium, Refusal, Source};
 
@@ -20,6 +21,8 @@ const ANSWER_LIMIT: Duration = Duration::from_secs(10);
 const MAX_BYTES: usize = 8_000_000;
 pub const MAX_RELEASES: usize = 256;
 const MAX_POINTS: usize = 256;
+/// UTF-16 takes twice the room, and starts with a mark.
+const MAX_COPY_BYTES: u64 = 2 * MAX_BYTES as u64 + 2;
 /// A parser's complaint may quote the source, so only this much of it is shown.
 const MAX_COMPLAINT_CHARS: usize = 120;
 
@@ -54,13 +57,15 @@ fn locate(text: &str) -> Result<(String, Option<Source>)> {
 
 async fn ask(name: String, api: Option<Source>, turns: Arc<Semaphore>) -> Result<Coverage> {
     let _turn = turns.acquire().await?;
+    let asked_unix_s = ages::now_unix_s();
     let Some(api) = api else {
-        let read = files::read(name.as_ref(), MAX_BYTES as u64);
-        return parse(&read.context("it has no http:// and cannot be read as a file")?);
+        let text = files::read_text(name.as_ref(), MAX_COPY_BYTES);
+        let copy = parse(text.context("it has no http:// and cannot be read as a file")?.as_bytes())?;
+        return Ok(ages::of_copy(copy, asked_unix_s));
     };
     match tokio::time::timeout(ANSWER_LIMIT, api.get("coverage", MAX_BYTES)).await {
         Ok(Err(error)) if error.is::<Refusal>() => bail!("{error}; its program may be too old to count"),
-        Ok(bytes) => parse(&bytes?),
+        Ok(bytes) => Ok(ages::of_live(parse(&bytes?)?, asked_unix_s)),
         Err(_) => bail!("it did not answer in {} s", ANSWER_LIMIT.as_secs()),
     }
 }

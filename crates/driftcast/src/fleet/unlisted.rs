@@ -1,12 +1,12 @@
 //! What a report must show although no source has counts of it. Leaving it out would make the fleet look better.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::UNIX_EPOCH;
 
 use driftcast_core::node::{Coverage, ReleaseCoverage};
 use driftcast_core::statement::{Holder, Release, Trust, TrustFile};
 use driftcast_core::{ClassName, Timestamp, Version};
 
+use super::ages;
 use super::sources::newest_of;
 
 /// One more source, which has no guests. It has what no other lists of these: the trust file's releases, the urgent
@@ -14,12 +14,17 @@ use super::sources::newest_of;
 pub fn releases(counted: &[&Coverage], file: Option<&TrustFile>) -> Coverage {
     let heard = || counted.iter().flat_map(|source| &source.releases);
     let mut releases = Vec::from_iter(file.iter().flat_map(|file| &file.newest).map(uncounted));
-    releases.extend(Vec::from_iter(releases.iter().filter_map(urgent_inside)));
-    let mut by_urgent = Vec::from_iter(heard());
-    by_urgent.sort_by_key(|it| it.urgent);
-    let latest = BTreeMap::from_iter(by_urgent.into_iter().map(|it| (&it.class, it)));
-    releases.extend(latest.into_values().filter_map(urgent_inside));
     let mut listed = BTreeSet::from_iter(heard().map(|it| (it.class.clone(), it.version)));
+    let unheard = releases.iter().filter(|it| !listed.contains(&(it.class.clone(), it.version)));
+    let urgent = heard().chain(unheard).filter(|it| it.is_urgent);
+    let brought = BTreeSet::from_iter(urgent.map(|it| (it.class.clone(), it.urgent)));
+    let urgent_inside = |later| urgent_inside(later).filter(|it| !brought.contains(&(it.class.clone(), it.version)));
+    let inside = Vec::from_iter(releases.iter().filter_map(urgent_inside));
+    let mut by_urgent = Vec::from_iter(heard());
+    // A repeat's age may count from when it was heard, so the release with the truest age dates the urgent version.
+    by_urgent.sort_by_key(|it| (it.urgent, it.issued_unix_s.saturating_add(it.age_s.into())));
+    let latest = BTreeMap::from_iter(by_urgent.into_iter().map(|it| (&it.class, it)));
+    releases.extend(Vec::from_iter(inside.into_iter().chain(latest.into_values().filter_map(urgent_inside))));
     releases.retain(|it| listed.insert((it.class.clone(), it.version)));
     Coverage { releases, ..Coverage::default() }
 }
@@ -45,8 +50,8 @@ fn has_lapsed(release: &ReleaseCoverage, trust: &Trust) -> bool {
 }
 
 fn uncounted(release: &Release) -> ReleaseCoverage {
-    let (release, now_s) = (ReleaseCoverage::new(release), UNIX_EPOCH.elapsed().unwrap_or_default().as_secs());
-    ReleaseCoverage { age_s: now_s.saturating_sub(release.issued_unix_s).try_into().unwrap_or(u32::MAX), ..release }
+    let release = ReleaseCoverage::new(release);
+    ReleaseCoverage { age_s: ages::between(release.issued_unix_s, ages::now_unix_s()), ..release }
 }
 
 /// Its date is taken from its version, whose counter is the time of issue.
@@ -59,8 +64,11 @@ fn urgent_inside(later: &ReleaseCoverage) -> Option<ReleaseCoverage> {
         is_urgent: true,
         retires: false,
         urgent: version,
+        blind_spots: Vec::new(),
+        joins: false,
         issued_unix_s,
-        age_s: later.age_s.saturating_add((later.issued_unix_s - issued_unix_s).try_into().unwrap_or(u32::MAX)),
+        age_s: later.age_s.saturating_add(ages::between(issued_unix_s, later.issued_unix_s)),
+        is_undated: false,
         guests: Vec::new(),
         passers: Vec::new(),
         staged: None,

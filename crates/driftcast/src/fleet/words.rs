@@ -60,7 +60,8 @@ pub fn summary(report: &Report) -> String {
         text.extend(release.is_left_out.then(|| format!("  {LEFT_OUT}\n")));
         let groups = [("connected: ", &release.guests), ("passers-by:", &release.passers)];
         for (name, estimate) in groups {
-            text += &format!("  {name} {}\n", estimate.as_ref().map_or("none counted".into(), line));
+            let line = estimate.as_ref().map(|estimate| line(estimate, release.age_s));
+            text += &format!("  {name} {}\n", line.unwrap_or("none counted".into()));
         }
         if let Some(staged) = &release.staged {
             text += &format!("{} {}, {}\n", release.class, staged.version, terms(staged));
@@ -94,9 +95,15 @@ pub fn uptakes(counts: Counts) -> [(&'static str, &'static str, u32); 5] {
     ]
 }
 
-fn line(estimate: &Estimate) -> String {
+/// `None` unless the moment is before the present, at which the release has this age.
+pub fn as_of(moment: Moment, age_s: u32) -> Option<String> {
+    (moment.age_s < age_s).then(|| format!("as of {} ago", span((age_s - moment.age_s).into())))
+}
+
+fn line(estimate: &Estimate, age_s: u32) -> String {
     let Moment { share, sample, counts, .. } = estimate.latest;
     let range = range(estimate.latest).map(|range| format!(" ({range})")).unwrap_or_default();
     let (share, sample, rejected) = (percent(share), number(sample), number(counts.rejected));
-    format!("{share}{range} of {sample} have it, {rejected} rejected it; time to 99%: {}", time_to_99(estimate))
+    let as_of = as_of(estimate.latest, age_s).map(|as_of| format!(", {as_of}")).unwrap_or_default();
+    format!("{share}{range} of {sample} have it, {rejected} rejected it{as_of}; time to 99%: {}", time_to_99(estimate))
 }

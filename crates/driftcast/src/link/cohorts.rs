@@ -44,6 +44,11 @@ impl Cohorts {
         self.get(cohort).into_iter().for_each(|(_, guests)| *guests -= 1);
     }
 
+    /// For a guest that has echoed a cookie anew. It has forgotten that it was asked, and may be another device.
+    pub fn forget(&mut self, cohort: &mut Cohort) {
+        self.leave(std::mem::take(cohort));
+    }
+
     /// Adds them to `claims`. There are so many `guests` in all.
     pub fn add_to(&self, claims: &mut Claims, guests: usize) {
         let silent = (Claim::default(), guests as u32 - self.0.iter().map(|(_, guests)| guests).sum::<u32>());

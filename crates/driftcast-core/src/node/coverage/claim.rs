@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 
 use super::counts::{ReleaseCoverage, Stance};
-use super::uptake;
-use crate::node::catalog::Class;
+use super::uptake::{self, Spot};
+use crate::node::catalog::{Catalog, Class};
 use crate::node::plan::Setbacks;
 use crate::wire::{self, Advert, Inventory, Part, Uptake};
 use crate::{ClassId, Version, encoding};
@@ -21,6 +21,8 @@ const DIGEST_MASK: u32 = 0xff_ffff;
 /// activate, or still fetching. No release has such a version, so a gateway that knows no stages sees no rejection.
 const IN_STAGE: Version = Version(1);
 const BEHIND_IN_STAGE: Version = Version(2);
+/// All that an issuer tells. No device's gap is like it, and a gateway that does not know it sees nothing lacking.
+const ISSUER: Gap = Gap { class: ClassId([0; 4]), active: None, rejected: IN_STAGE };
 
 /// The digests that a node has had lately. Each has a *serial*, which counts from 1.
 #[derive(Clone, Default)]
@@ -55,7 +57,7 @@ pub struct Gap {
 }
 
 impl Gap {
-    pub(in crate::node) fn of_class(class: &Class, setbacks: &Setbacks) -> Option<Self> {
+    fn of_class(class: &Class, setbacks: &Setbacks) -> Option<Self> {
         let newest = class.newest.as_ref().filter(|_| class.takes)?;
         let is_behind = newest.version > class.active_version();
         let rejected = match uptake::of(class, setbacks) {
@@ -67,6 +69,11 @@ impl Gap {
             None => Version::NONE,
         };
         Some(Self { class: class.name.id(), active: Some(class.active_version()), rejected })
+    }
+
+    /// A gateway that knows no maps takes it for a stage in a class that it has not heard of.
+    fn of_map((map, bits): (ClassId, u64)) -> Self {
+        Self { class: map, active: Some(Version(bits)), rejected: IN_STAGE }
     }
 
     fn is_only_stage(&self) -> bool {
@@ -115,6 +122,41 @@ enum Rest {
     Newest,
 }
 
+/// The order in which gaps are named.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Weight {
+    LacksUrgent,
+    RejectsGeneral,
+    Map,
+    RejectsStaged,
+    LacksGeneral,
+    LacksStaged,
+    OnlyStage,
+}
+
+impl Weight {
+    fn of(gap: &Gap, class: &Class) -> Self {
+        let is_behind = class.newest_version() > class.active_version();
+        match (is_behind, gap.is_rejection()) {
+            _ if class.newest.iter().any(|newest| class.lacks_urgent(newest.urgent)) => Self::LacksUrgent,
+            (true, true) => Self::RejectsGeneral,
+            (true, false) => Self::LacksGeneral,
+            (false, true) => Self::RejectsStaged,
+            (false, false) if gap.is_only_stage() => Self::OnlyStage,
+            (false, false) => Self::LacksStaged,
+        }
+    }
+
+    /// What is active in the class of such a gap.
+    fn rest(self) -> Rest {
+        match self {
+            Self::LacksUrgent => Rest::Unknown,
+            Self::RejectsGeneral | Self::LacksGeneral => Rest::UrgentVersions,
+            Self::Map | Self::RejectsStaged | Self::LacksStaged | Self::OnlyStage => Rest::Newest,
+        }
+    }
+}
+
 /// What a device lacks of the releases that it knows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Gaps {
@@ -123,12 +165,25 @@ pub struct Gaps {
 }
 
 impl Gaps {
-    /// Each gap comes with whether it lacks an urgent version.
-    pub(in crate::node) fn new(mut all: Vec<(Gap, bool)>) -> Self {
-        all.sort_by_key(|(gap, lacks_urgent)| (!lacks_urgent, !gap.is_rejection(), gap.is_only_stage()));
-        let unnamed = all.get(MAX_GAPS).filter(|(gap, _)| !gap.is_only_stage());
-        let rest = unnamed.map_or(Rest::Newest, |it| if it.1 { Rest::Unknown } else { Rest::UrgentVersions });
-        Self { named: all.into_iter().take(MAX_GAPS).map(|(gap, _)| gap).collect(), rest }
+    /// A device that is in a stage, and cannot name every rollout that it knows, puts maps among its gaps.
+    pub(in crate::node) fn new(catalog: &Catalog, setbacks: &Setbacks) -> Self {
+        if catalog.is_issuers {
+            return Self { named: vec![ISSUER], rest: Rest::Newest };
+        }
+        let weighed = |class| Gap::of_class(class, setbacks).map(|gap| (Weight::of(&gap, class), gap));
+        let mut all = Vec::from_iter(catalog.classes.values().filter_map(weighed));
+        all.sort_unstable();
+        if let Some(named) = all.get(..MAX_GAPS) {
+            let is_unnamed = |id: &ClassId| !named.iter().any(|(_, gap)| gap.is_of(*id));
+            if catalog.classes.iter().any(|(id, class)| class.staged().is_some() && is_unnamed(id)) {
+                let maps = uptake::maps(catalog, setbacks);
+                let is_in_stage = maps.values().any(|bits| *bits != 0);
+                all.extend(maps.into_iter().filter(|_| is_in_stage).map(|map| (Weight::Map, Gap::of_map(map))));
+                all.sort_unstable();
+            }
+        }
+        let rest = all.iter().skip(MAX_GAPS).map(|(weight, _)| weight.rest()).fold(Rest::Newest, Rest::min);
+        Self { named: all.into_iter().take(MAX_GAPS).map(|(_, gap)| gap).collect(), rest }
     }
 
     /// Whether there is nothing to tell: the device is [current](Self::is_current), and in no stage.
@@ -207,6 +262,8 @@ pub struct Claim {
     has_told: bool,
     /// Whether the gaps were since inferred from an advert.
     is_inferred: bool,
+    /// Whether it has said that it is an issuer's node, which is no part of the fleet.
+    pub(super) is_issuers: bool,
 }
 
 impl Claim {
@@ -224,6 +281,7 @@ impl Claim {
 
     /// Takes the gaps that a guest has told.
     pub fn hear_gaps(&mut self, gaps: Gaps) {
+        self.is_issuers = gaps.named == [ISSUER];
         (self.gaps, self.has_told, self.is_inferred) = (gaps, true, false);
     }
 
@@ -272,12 +330,16 @@ impl Claim {
         &self,
         release: &ReleaseCoverage,
         class: ClassId,
+        spot: Option<Spot>,
         serials: (u32, u32),
     ) -> Option<Option<Uptake>> {
         let staged = release.staged.as_ref()?.version;
-        match self.gaps.named.iter().find(|gap| gap.is_of(class)) {
+        let find = |class| self.gaps.named.iter().find(|gap| gap.is_of(class));
+        let mapped = spot.and_then(|spot| Some(spot.read(find(spot.map)?.active?.0)));
+        match find(class) {
             Some(gap) if gap.active == Some(staged) => Some(Some(Uptake::Running)),
             Some(gap) if gap.rejected == staged => Some(Some(Uptake::Rejected)),
+            _ if mapped.is_some() => mapped,
             _ if !(serials.0..serials.1).contains(&self.serial) => None,
             Some(gap) if gap.is_rejection() => None,
             Some(gap) if gap.rejected != Version::NONE => Some(Some(Uptake::Waiting)),

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::statement::ReleaseBody;
+use crate::statement::{BlindSpot, ReleaseBody};
 use crate::wire::Uptake;
 use crate::{ClassName, Version};
 
@@ -21,7 +21,10 @@ pub struct Coverage {
     pub fleet: String,
     /// How long the node has been counting.
     pub counted_s: u32,
-    /// How many guests it has now.
+    /// The time by its clock, if it knows that.
+    #[serde(default)]
+    pub counted_unix_s: Option<u64>,
+    /// How many guests it has now. An issuer is none.
     pub guests: u32,
     /// The recent releases, in the order in which it heard of them.
     pub releases: Vec<ReleaseCoverage>,
@@ -53,10 +56,19 @@ pub struct ReleaseCoverage {
     /// The latest urgent version that it includes.
     #[serde(default)]
     pub urgent: Version,
+    /// The lower versions among which its signer knew of no urgent one.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub blind_spots: Vec<BlindSpot>,
+    /// Whether its signer knew of decisions that were made apart.
+    #[serde(default)]
+    pub joins: bool,
     /// Its signed time of issue.
     pub issued_unix_s: u64,
-    /// The time since then. A release that only repeats another under new keys counts from when it was heard.
+    /// The time since then. The repeat of a decision that the node was already counting counts from when it was heard.
     pub age_s: u32,
+    /// Whether its age counts from when it was heard only because the node's clock was unknown or slow.
+    #[serde(default)]
+    pub is_undated: bool,
     /// The guests in each step in which their counts changed. The last point is the present.
     pub guests: Vec<Point>,
     /// The devices that came within radio range during each step, as they were on arrival.
@@ -80,14 +92,25 @@ pub struct StagedCoverage {
 impl ReleaseCoverage {
     /// A release of which nothing has been counted yet.
     pub fn new(release: &ReleaseBody) -> Self {
+        let (place, parents) = (release.place(), release.lineage.replaces.as_deref().unwrap_or_default());
+        let around_own = |BlindSpot { after, before }| {
+            let (own, before) = (place.urgent(), before.min(release.version));
+            [BlindSpot { after, before: before.min(own) }, BlindSpot { after: after.max(own), before }]
+        };
+        // An urgent halt or rollback may have an urgent version below its own, which no release has.
+        let brings_urgent =
+            release.repeats.is_none() && !parents.is_empty() && parents.iter().all(|it| it.version < release.urgent);
         Self {
             class: release.class.clone(),
             version: release.version,
-            is_urgent: release.urgent == release.version,
+            is_urgent: release.urgent == release.version || brings_urgent,
             retires: release.retires && release.rollout.is_none(),
             urgent: release.urgent,
+            blind_spots: place.unseen().flat_map(around_own).filter(|it| it.after < it.before).collect(),
+            joins: parents.len() > 1 || release.lineage.restates.is_some(),
             issued_unix_s: release.issued.unix_ms() as u64 / 1_000,
             age_s: 0,
+            is_undated: false,
             guests: Vec::new(),
             passers: Vec::new(),
             staged: release.rollout.as_ref().map(|rollout| StagedCoverage {
@@ -105,7 +128,14 @@ impl ReleaseCoverage {
 
     /// Whether it is later than `other` and yet lacks a revocation that `other` has, since they were signed apart.
     pub fn leaves_out(&self, other: &Self) -> bool {
-        self.reaches(other) && self.urgent < other.urgent
+        self.reaches(other) && (self.urgent < other.urgent || self.overlooks(other))
+    }
+
+    /// Whether its signer cannot have known of the revocation that `other` has.
+    pub fn overlooks(&self, other: &Self) -> bool {
+        // A conflict's winner is signed again with its loser's urgent version, and has that revocation no more than its repeats.
+        let is_alike = self.version == other.version || (other.joins && self.urgent == other.urgent);
+        self.reaches(other) && !is_alike && self.blind_spots.iter().any(|it| it.has(other.urgent))
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::claim::{Claim, Digests, Gap};
 use super::counts::{Counts, Coverage, Point, ReleaseCoverage, Stance};
+use super::uptake::{self, Spot};
 use crate::node::catalog::{Catalog, Class};
 use crate::statement::Release;
 use crate::wire::{Advert, Inventory, Uptake};
@@ -42,6 +43,9 @@ struct Entry {
     /// Its age is the step in which the guests were last counted.
     counted: ReleaseCoverage,
     class: ClassId,
+    decision: Version,
+    /// Where a guest's gaps may have its uptake of the staged release, while that is the class's newest.
+    spot: Option<Spot>,
     /// The serials of the first digest that had it, and of the first that had a later release.
     serials: (u32, u32),
     /// When the node heard of it, and its age then.
@@ -52,13 +56,23 @@ struct Entry {
 }
 
 impl Entry {
-    fn new(release: &Release, serial: u32, heard_at: Uptime, time_ms: Option<i64>) -> Self {
-        let issued_ms = release.issued.unix_ms();
-        let age_ms = time_ms.filter(|_| release.repeats.is_none()).map_or(0, |time_ms| (time_ms - issued_ms).max(0));
-        let heard_us = (age_ms as u64).saturating_mul(1_000);
+    /// `last` is the entry before it in its class.
+    fn new(release: &Release, last: Option<&Self>, serial: u32, heard_at: Uptime, time_ms: Option<i64>) -> Self {
+        let is_repeat = last.is_some_and(|last| last.decision == release.decision() && last.serials.0 < serial);
+        let since_issue_ms = time_ms.and_then(|time_ms| u64::try_from(time_ms - release.issued.unix_ms()).ok());
+        let age_ms = if is_repeat { Some(0) } else { since_issue_ms };
+        let heard_us = age_ms.unwrap_or(0).saturating_mul(1_000);
+        let mut counted = ReleaseCoverage { is_undated: age_ms.is_none(), ..ReleaseCoverage::new(release) };
+        // The urgent version of a halt may lie below its parent, which then shows that the halt brought it.
+        counted.is_urgent |= last.is_some_and(|last| {
+            let is_parent = matches!(release.lineage.replaces.as_deref(), Some([it]) if it.version == last.decision);
+            is_parent && release.repeats.is_none() && last.counted.urgent < release.urgent
+        });
         Self {
-            counted: ReleaseCoverage::new(release),
+            counted,
             class: release.class.id(),
+            decision: release.decision(),
+            spot: None,
             serials: (serial, u32::MAX),
             heard_at,
             heard_us,
@@ -102,9 +116,10 @@ impl Entry {
     fn guests(&self, now: Uptime, claims: &BTreeMap<Claim, u32>) -> Option<Point> {
         let add = |counts: Counts, (claim, guests): (&Claim, &u32)| {
             let counts = counts.with(self.stance_of(claim), *guests);
-            claim.uptake(&self.counted, self.class, self.serials).map_or(counts, |it| counts.with_uptake(it, *guests))
+            let uptake = claim.uptake(&self.counted, self.class, self.spot, self.serials);
+            uptake.map_or(counts, |it| counts.with_uptake(it, *guests))
         };
-        let counts = claims.iter().fold(Counts::default(), add);
+        let counts = devices(claims).fold(Counts::default(), add);
         let has_changed = self.counted.guests.last().is_none_or(|last| last.counts != counts);
         has_changed.then(|| Point { age_s: self.step_s(now), counts })
     }
@@ -123,10 +138,15 @@ impl Ledger {
             for release in class.known_releases().find(|it| it.version == newest.urgent).into_iter().chain([newest]) {
                 let last = self.entries.iter_mut().rfind(|entry| entry.class == *id);
                 if last.as_ref().is_none_or(|last| last.counted.version < release.version) {
+                    let entry = Entry::new(release, last.as_deref(), serial, now, time_ms);
                     last.into_iter().for_each(|last| last.serials.1 = serial);
-                    self.entries.push(Entry::new(release, serial, now, time_ms));
+                    self.entries.push(entry);
                 }
             }
+        }
+        let spots = uptake::spots(catalog);
+        for entry in &mut self.entries {
+            entry.spot = spots.get(&(entry.class, entry.counted.version)).copied();
         }
         let is_retirement = |entry: &Entry| entry.counted.retires && entry.serials.1 == u32::MAX;
         let retirements = self.entries.iter().filter(|entry| is_retirement(entry)).map(Entry::rank);
@@ -200,7 +220,13 @@ impl Ledger {
         }
     }
 
-    pub fn coverage(&self, now: Uptime, catalog: &Catalog, claims: &BTreeMap<Claim, u32>) -> Coverage {
+    pub fn coverage(
+        &self,
+        now: Uptime,
+        time_ms: Option<i64>,
+        catalog: &Catalog,
+        claims: &BTreeMap<Claim, u32>,
+    ) -> Coverage {
         let release = |entry: &Entry| {
             let mut release = ReleaseCoverage { age_s: entry.age_s(now), ..entry.counted.clone() };
             release.guests.extend(entry.guests(now, claims));
@@ -212,12 +238,17 @@ impl Ledger {
             format: Coverage::FORMAT,
             fleet: catalog.trust.fleet().to_string(),
             counted_s: (now.since(self.began) / 1_000_000) as u32,
-            guests: claims.values().sum(),
+            counted_unix_s: time_ms.and_then(|time_ms| u64::try_from(time_ms / 1_000).ok()),
+            guests: devices(claims).map(|(_, guests)| guests).sum(),
             releases: self.entries.iter().filter(is_released).map(release).collect(),
             epoch: catalog.trust.epoch(),
             unreleased: unreleased.map(|class| class.name.clone()).collect(),
         }
     }
+}
+
+fn devices(claims: &BTreeMap<Claim, u32>) -> impl Iterator<Item = (&Claim, &u32)> {
+    claims.iter().filter(|(claim, _)| !claim.is_issuers)
 }
 
 fn is_live(catalog: &Catalog, class: ClassId) -> bool {

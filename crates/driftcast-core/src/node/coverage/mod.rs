@@ -5,6 +5,6 @@ mod counts;
 mod ledger;
 mod uptake;
 
-pub use self::claim::{Claim, Digests, Gap, Gaps};
+pub use self::claim::{Claim, Digests, Gaps};
 pub use self::counts::{Counts, Coverage, Point, ReleaseCoverage, StageCounts, StagedCoverage};
 pub use self::ledger::Ledger;

@@ -53,7 +53,7 @@ pub use self::stock::Stock;
 pub use self::template::{PeerFrame, PeerReport, Template};
 use self::tuning::Timing;
 use self::view::Context;
-pub use self::view::{Effects, View, needy};
+pub use self::view::{Effects, View};
 use self::wire::Peer;
 pub use self::wire::SUBSCRIPTION_US;
 use super::LinkStatus;

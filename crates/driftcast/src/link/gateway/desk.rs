@@ -185,8 +185,9 @@ fn admit(
     round_trip_us: u64,
     word: Option<Word>,
 ) -> bool {
-    if let Some(row) = shard.get(key) {
+    if let Some((row, cohorts)) = shard.with_cohorts(key) {
         row.habits.seal.hear_echo(word);
+        cohorts.forget(&mut row.cohort);
         (row.is_saved, shard.has_unsaved) = (false, true);
         return false;
     }

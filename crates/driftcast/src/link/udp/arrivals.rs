@@ -142,6 +142,7 @@ impl Udp {
             Verdict::Admit { round_trip_us, word } => {
                 if let Some(id) = self.table.at_address(address, reached_at) {
                     self.table.update(wiring, id, |peer, _| peer.seal.hear_echo(word));
+                    self.table.forget_claim(id);
                     return;
                 }
                 let mut past = Past { rtt_us: Some(round_trip_us), ..Past::default() };

@@ -274,8 +274,8 @@ impl Peer {
                 let traffic = wiring.deliver_pushed(link, &frame[control::PUSH_BYTES..]);
                 let digest = self.keepalive.state_digest(wiring);
                 if self.pushes.note(wiring.now.uptime, token, index, count, wiring.node().digest() != known) {
-                    let (mut ack, node) = (Vec::new(), wiring.node_mut());
-                    let gaps = self.keepalive.teller.acknowledge(|| (!node.is_finishing()).then(|| node.gaps()));
+                    let mut ack = Vec::new();
+                    let gaps = self.keepalive.teller.acknowledge(|| wiring.node().gaps());
                     gaps.inspect(|gaps| control::write_gaps(gaps, &mut ack));
                     Control::Ack { token, digest }.write(&mut ack);
                     if may_answer(wiring, ack.len() + self.overhead_bytes(), traffic) {

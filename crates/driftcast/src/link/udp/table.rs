@@ -146,6 +146,11 @@ impl Table {
         })
     }
 
+    /// See [`Cohorts::forget`].
+    pub fn forget_claim(&mut self, id: PeerId) {
+        self.peers.get_mut(&id).into_iter().for_each(|peer| self.cohorts.forget(&mut peer.cohort));
+    }
+
     pub fn retain(&mut self, wiring: &mut Wiring, stays: impl Fn(&Peer) -> bool) {
         let leaving = Vec::from_iter(self.peers.iter().filter(|(_, peer)| !stays(peer)).map(|(id, _)| *id));
         leaving.into_iter().for_each(|id| _ = self.remove(wiring, id));

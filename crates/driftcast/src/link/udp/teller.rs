@@ -36,9 +36,9 @@ impl Teller {
         self.sent.as_ref()
     }
 
-    /// What to tell with an acknowledgement, which would otherwise mean that the release is about to be active.
-    pub fn acknowledge(&mut self, gaps_if_fetching: impl FnOnce() -> Option<Gaps>) -> Option<Gaps> {
-        let gaps = self.is_counted.then(gaps_if_fetching)?.filter(|gaps| !gaps.is_current())?;
+    /// What to tell with an acknowledgement, which would otherwise mean that the release is active.
+    pub fn acknowledge(&mut self, gaps: impl FnOnce() -> Gaps) -> Option<Gaps> {
+        let gaps = self.is_counted.then(gaps).filter(|gaps| !gaps.is_current())?;
         (self.sent, self.heard, self.is_owed) = (None, None, false);
         Some(gaps)
     }

@@ -212,6 +212,43 @@ fn the_time_to_99_percent_is_claimed_only_as_far_as_every_gateway_shows_it() {
 }
 
 #[test]
+fn a_saved_copy_gives_true_ages_and_does_not_shorten_the_time_of_a_live_source() {
+    let (fleet, now_s) = (Fleet::new(), std::time::UNIX_EPOCH.elapsed().unwrap().as_secs());
+    let dated = |age_s: u32, guests: &[Value]| {
+        let mut source = counts(2, guests, &[]);
+        source["releases"][0]["issued_unix_s"] = (now_s - 1_023).into();
+        source["releases"][0]["age_s"] = age_s.into();
+        source
+    };
+    let copies = ["a.json", "b.json"].map(|name| fleet.path(name).to_str().unwrap().to_owned());
+    copies.iter().for_each(|path| fs::write(path, dated(5, &[point(0, 100, 0, 0)]).to_string()).unwrap());
+    let alone = report(&copies);
+    assert!(alone["releases"][0]["age_s"].as_u64() >= Some(1_023), "{alone}");
+    assert!(alone["sources"][0]["age_s"].as_u64() >= Some(1_018), "{alone}");
+    assert_eq!(alone["releases"][0]["guests"]["age_s"], 5);
+    assert!(succeeds(&mut command(&copies)).contains("as of"));
+    let live = serve(200, dated(1_023, &[point(0, 0, 100, 0), point(512, 100, 0, 0)]));
+    assert_eq!(report(&[&copies[..], &[live]].concat())["releases"][0]["guests"]["time_to_99"]["to_s"], 576);
+}
+
+#[test]
+fn what_follows_an_urgent_rival_counts_for_a_revocation_only_once_the_sides_are_joined() {
+    let release = |version: u64, urgent: u64, current| {
+        let mut release = counts(version, &[point(0, current, 100 - current, 0)], &[])["releases"][0].take();
+        (release["urgent"], release["is_urgent"]) = (urgent.into(), (urgent == version).into());
+        release
+    };
+    let mut releases = [release(2, 2, 100), release(3, 3, 100), release(4, 3, 90), release(5, 5, 70)];
+    (releases[1]["blind_spots"], releases[3]["joins"]) = (json!([{"after": 1, "before": 3}]), true.into());
+    for (known, current) in [(2, 0), (3, 0), (4, 70)] {
+        let mut source = counts(1, &[], &[]);
+        source["releases"] = json!(releases[..known]);
+        let first = report(&[serve(200, source)])["releases"][known - 1].take();
+        assert_eq!([&first["version"], &first["guests"]["current"]], [2, current]);
+    }
+}
+
+#[test]
 fn passers_by_are_kept_apart_and_their_projection_holds_the_truth() {
     // The odds of having it grow by a factor of e each 200 s, so they pass 99 to 1 at 1,719 s.
     let share = |age_s: u32| 1.0 / (1.0 + ((800.0 - f64::from(age_s)) / 200.0).exp());
