@@ -343,7 +343,7 @@ impl Claim {
             _ if !(serials.0..serials.1).contains(&self.serial) => None,
             Some(gap) if gap.is_rejection() => None,
             Some(gap) if gap.rejected != Version::NONE => Some(Some(Uptake::Waiting)),
-            None if self.gaps.named.len() == MAX_GAPS => None,
+            None if self.gaps.named.len() == MAX_GAPS || self.gaps.rest == Rest::Unknown => None,
             _ => (!self.is_unsure()).then_some(None),
         }
     }

@@ -136,7 +136,7 @@ impl Keepalive {
     pub fn tell_gaps(&mut self, wiring: &Wiring, is_probe: bool, out: &mut Vec<u8>) {
         self.tell_at = None;
         if is_probe {
-            self.teller.note_probe();
+            self.teller.probe(|| wiring.node().gaps()).inspect(|gaps| control::write_gaps(gaps, out));
         } else if let Some(gaps) = self.teller.send(|| wiring.node().gaps()) {
             control::write_gaps(gaps, out);
         }

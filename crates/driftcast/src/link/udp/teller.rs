@@ -53,9 +53,13 @@ impl Teller {
         }
     }
 
-    /// A probe tells nothing, so its reply does not show that the last keepalive came.
-    pub fn note_probe(&mut self) {
+    /// What to tell with a probe, which must stay small. Its digest alone would pass for all being active, so for gaps that
+    /// the gateway has not heard it says that they are unknown. Its reply does not show that the last keepalive came.
+    pub fn probe(&mut self, gaps: impl FnOnce() -> Gaps) -> Option<Gaps> {
         self.sent = None;
+        self.is_counted.then(gaps).filter(|gaps| !gaps.is_current() && self.heard.as_ref() != Some(gaps))?;
+        self.heard = None;
+        Some(Gaps::default())
     }
 }
 
@@ -70,7 +74,7 @@ mod tests {
         assert!(teller.news(gaps).is_none() && teller.send(gaps).is_none());
         teller.hear_reply(true);
         assert!(teller.news(gaps).is_some() && teller.send(gaps).is_some());
-        teller.note_probe();
+        assert_eq!(teller.probe(gaps), Some(Gaps::default()));
         teller.hear_reply(false);
         assert!(teller.news(gaps).is_some() && teller.send(gaps).is_some());
         for asks in [true, true, false] {
