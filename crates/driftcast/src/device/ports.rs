@@ -18,6 +18,8 @@ use crate::services::keeper;
 
 /// The state of a TCP socket that listens.
 const LISTENING: &str = "0A";
+/// The kernel gives a table a page at a time, and skips a row for each earlier one that goes meanwhile.
+const READINGS: usize = 4;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Protocol {
@@ -125,7 +127,7 @@ fn sockets(protocol: Protocol) -> impl Iterator<Item = (SocketAddr, PathBuf)> {
         (protocol == Protocol::Udp || fields[3] == LISTENING).then_some(socket)
     };
     let read = |table| fs::read_to_string(format!("/proc/self/net/{table}")).unwrap_or_default();
-    tables.map(read).into_iter().flat_map(move |table| table.lines().filter_map(socket).collect::<Vec<_>>())
+    tables.repeat(READINGS).into_iter().map(read).flat_map(move |table| table.lines().filter_map(socket).collect::<Vec<_>>())
 }
 
 /// The kernel prints an address as words in the machine's own byte order.
