@@ -37,5 +37,5 @@ revocation that both sides had. Only their urgent versions are compared now.
 `replica/merge_tests.rs` merges three real replicas in every order and grouping, after each signer has revoked apart. The winner, the conflict,
 the refusal of routine jobs and the suspicion of theft are always the same.
 
-A statement tells only which revocations its signer had heard of. So two signers' routine decisions are a conflict if they meet before a gap hides
-one, and otherwise are not.
+An earlier program's statement tells only which revocations its signer had heard of. Its routine decision is in conflict with another signer's only if they meet before a gap hides
+one. Later statements [tell of all decisions](bugs/missed-routine-release-hid-a-conflict.md).

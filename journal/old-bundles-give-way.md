@@ -7,9 +7,10 @@ bucket, one that was restored, or a signer of a delegated class.
 | Urgent version | Unheard revocations that stand | Hurried for | Used for |
 |---|---|---|---|
 | Its own | None | Every truck | A file, a panel's release, a rollback over revoked keys, and any complete history |
-| The last known decision, plus 1 | Those after that decision | The holders of every known decision | A rollback |
+| The last known decision, plus 1 | Those after that decision | The holders of every known decision | Nothing, since it [undid older revocations](bugs/rollback-undoes-an-older-unheard-revocation.md) |
 | The first staged version | Those since the rollout began | Trucks from before the rollout | A halt |
-| The last known urgent version, plus 1 | Those after that version | Trucks from that version or before | A halt in a delegated class |
+| The last known urgent version, plus 1 | Those after that version | The holders of every known decision, if they run a release after c853730 | A rollback, and a halt in a delegated class |
+| The lowest of a revoking root's epoch | Those under that root or a later one | Every truck from before that root | [A sole delegate's rollback](bugs/delegates-rollback-gives-way-to-a-thief.md) |
 
 Refusing was the other option. A delegate could then never halt or roll back urgently.
 
@@ -19,6 +20,4 @@ Refusing was the other option. A delegate could then never halt or roll back urg
 - A version plus 1 has no line. `--undo` takes the version of the line that claimed it, but `fleet report` may give it a row.
 - The date of such a version takes about eight bytes of each release, until the next urgent one.
 - A pilot that lacks the general bundle fetches it as routine traffic after such a halt.
-- A rollback still replaces an unheard revocation that is older than its signer's last decision. A lower number would leave the bad
-  release on every truck with a spent budget.
-- It also replaces one whose version is exactly that decision plus 1.
+- A rollback still replaces an unheard revocation whose version is at most the last known urgent one plus 1.

@@ -13,5 +13,5 @@
   Keeping a built bundle across a rotation would save one build for each, and would not end the lost races. Neither was built.
 - **Test.** `a_revocation_that_is_slower_to_build_...` and `a_job_that_is_slower_to_commit_...`, in `driftcast-issuer/tests/issuer/starts.rs`.
 - **Cost.** While another writer has precedence, a revocation's commit can take 1 s longer.
-- **What is left.** Publishers on other machines of a bucket do not give way, nor does 3f2bd40. Nor do urgent ones for over a second. A writer
+- **What is left.** [Other machines of a bucket](slow-publisher-loses-in-a-bucket.md) give way only with routine publications, and 3f2bd40 never. Nor do urgent ones for over a second. A writer
   that always loses to those still fails after 200 tries.

@@ -18,6 +18,8 @@ const AWARENESS: u32 = 14;
 const ATTESTED: u32 = 64;
 const NONE_YET: u32 = 68;
 const SUPERSEDED: u32 = 72;
+const GIVES_WAY: u32 = 80;
+const DECISIONS_HEARD: u32 = 82;
 
 /// All that a device compares when it chooses between two releases. `C` tells one bundle from another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -125,7 +127,7 @@ pub struct BlindSpot {
 /// The start of a delegate's public key, or zeros for any key of the issuer's.
 pub type SignerId = [u8; 2];
 
-/// The urgent versions that a decision, or one that it includes, was made knowing of.
+/// The urgent versions, or the decisions, that a decision or one that it includes was made knowing of.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Awareness {
     /// Any up to this one may have been known, whoever signed it.
@@ -155,6 +157,9 @@ pub struct Lineage {
     /// In a delegated class, which of the other signers' revocations the signer knew of. Only the statement keeps this.
     #[serde(skip)]
     pub awareness: Option<Awareness>,
+    /// The same, for decisions of any urgency.
+    #[serde(skip)]
+    pub decisions_heard: Option<Awareness>,
     /// When the urgent decision that this one includes was made, unless that is the earlier of its version's counter and
     /// this one's date. Only the statement keeps this.
     #[serde(skip)]
@@ -170,6 +175,10 @@ pub struct Lineage {
     /// It was signed again only as a shortcut, together with a later decision. Only the statement keeps this.
     #[serde(skip)]
     pub is_superseded: bool,
+    /// The decision was made urgently, but has a low urgent version so that unheard revocations stand. Only the statement
+    /// keeps this.
+    #[serde(skip)]
+    pub gives_way: bool,
 }
 
 impl Lineage {
@@ -196,10 +205,12 @@ impl Lineage {
         let entry = |(signer, urgent): &(SignerId, Version)| (*signer, decision.0.wrapping_sub(urgent.0));
         let vector = |it: &Awareness| (it.through, it.signers.iter().map(entry).collect::<Vec<_>>());
         fields.put(AWARENESS, self.awareness.as_ref().map(vector));
+        fields.put(DECISIONS_HEARD, self.decisions_heard.as_ref().map(vector));
         fields.put(URGENT_ISSUED, self.urgent_issued.map(|issued| decision.counter().wrapping_sub(issued.0)));
         fields.put(ATTESTED, self.is_attested.then_some(()));
         fields.put(NONE_YET, self.is_none_yet.then_some(()));
         fields.put(SUPERSEDED, self.is_superseded.then_some(()));
+        fields.put(GIVES_WAY, self.gives_way.then_some(()));
     }
 
     pub(super) fn read(decision: Version, fields: &mut Fields) -> Result<Self, StatementError> {
@@ -216,10 +227,12 @@ impl Lineage {
         let vector =
             |(through, signers): (_, Vec<_>)| Awareness { through, signers: signers.into_iter().map(entry).collect() };
         let (restates, awareness) = (fields.take(RESTATES)?, fields.take(AWARENESS)?.map(vector));
+        let decisions_heard = fields.take(DECISIONS_HEARD)?.map(vector);
         let urgent_issued = fields.take(URGENT_ISSUED)?.map(|back| Timestamp(decision.counter().wrapping_sub(back)));
         let is_attested = fields.take::<()>(ATTESTED)?.is_some();
         let is_none_yet = fields.take::<()>(NONE_YET)?.is_some();
         let is_superseded = fields.take::<()>(SUPERSEDED)?.is_some();
+        let gives_way = fields.take::<()>(GIVES_WAY)?.is_some();
         Ok(Self {
             replaces,
             restates,
@@ -227,10 +240,12 @@ impl Lineage {
             revoked_before,
             postdated,
             awareness,
+            decisions_heard,
             urgent_issued,
             is_attested,
             is_none_yet,
             is_superseded,
+            gives_way,
         })
     }
 }

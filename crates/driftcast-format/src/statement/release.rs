@@ -94,6 +94,13 @@ impl ReleaseBody {
         self.place().urgent() == self.place().id().version
     }
 
+    /// When its urgent version was new, if it has one. A release that is signed again keeps its issue time, but not its
+    /// counter.
+    pub fn urgent_at(&self) -> Option<Timestamp> {
+        let at = if self.lineage.gives_way { self.issued } else { Timestamp(self.urgent.counter()).min(self.issued) };
+        (self.urgent != Version::NONE).then_some(at)
+    }
+
     /// Whether a device that has had `floor` may move to this release, by [`Place::may_follow`] and [`Self::keeps_urgent`].
     pub fn may_follow(&self, floor: &Self) -> bool {
         self.place().may_follow(&floor.place()) && self.keeps_urgent(floor.version.epoch(), floor.urgent)

@@ -195,7 +195,7 @@ impl Feed {
         }
         self.editions.try_again();
         let mut yields_since = locked(&self.yields_since);
-        if self.issuer.0.stores.shared().is_some_and(turn::is_asked)
+        if self.issuer.0.stores.shared().is_some_and(|store| turn::is_asked(store, turn::Whom::Heartbeats))
             && now.uptime.since(*yields_since.get_or_insert(now.uptime)) < turn::LONGEST_US
         {
             *locked(&self.heartbeat_at) = now.uptime + RETRY_US;

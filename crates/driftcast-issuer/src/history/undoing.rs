@@ -43,12 +43,16 @@ impl History {
         Undone { all, next: next.first().filter(|_| next.len() == 1).map(|id| id.version) }
     }
 
-    /// The version by which the log knows an `urgent` one. A rollback that gives way to unheard revocations has made its own
-    /// up, just above an earlier decision.
+    /// The version by which the log knows an `urgent` one. A halt or a rollback that gives way to unheard revocations has
+    /// made its own up, so it is the first decision to include that, and none is missing before it.
     pub fn logged_as(&self, urgent: Version) -> Version {
-        let is_below = |floor: Mark| floor.rank.decision.0.checked_add(1) == Some(urgent.0);
-        let is_made_up = self.marks.keys().flat_map(|mark| self.floors(mark)).any(is_below);
-        self.marks.keys().find(|mark| is_made_up && mark.urgent() == urgent).map_or(urgent, |mark| mark.id().version)
+        let known = self.ids(|_, _| true);
+        let first = self.marks.keys().filter(|mark| mark.urgent() == urgent).min_by_key(|mark| mark.id());
+        // A missing parent below `urgent` could not have included it.
+        let is_whole = |mark: &&Mark| {
+            mark.lineage.replaces.is_some() && mark.parents().all(|it| known.contains(it) || it.version < urgent)
+        };
+        first.filter(is_whole).map_or(urgent, |mark| mark.id().version)
     }
 
     /// The releases that `picks` chooses, and all that they replace.

@@ -24,6 +24,7 @@ use crate::naming::DecisionName;
 use crate::replica::arrivals::{self, Evidence};
 use crate::replica::attestation::LineKind;
 use crate::replica::attester::Attester;
+use crate::replica::awareness::Subject;
 use crate::replica::ledger::{self, Ledger};
 use crate::replica::line::Record;
 use crate::replica::machine::Machine;
@@ -460,10 +461,12 @@ fn basis(
     lineage.blind_spots = history.blind_spots(|head| ledger.blind_spots(class, head), version, is_urgent, sight);
     lineage.postdated = history.postdated(now);
     lineage.is_attested = true;
-    lineage.awareness =
-        ledger::is_delegated(ledger.trust.root(), class).then(|| awareness::of_next(ledger, class, key));
-    let (urgent, urgent_issued) = urgency::of(machine, ledger, class, decision, version, now);
-    lineage.urgent_issued = urgent_issued;
+    if ledger::is_delegated(ledger.trust.root(), class) {
+        [lineage.awareness, lineage.decisions_heard] =
+            [Subject::Revocations, Subject::Decisions].map(|it| Some(awareness::of_next(ledger, class, key, it)));
+    }
+    let (urgent, urgent_issued) = urgency::of(machine, ledger, class, key, decision, version, now);
+    (lineage.urgent_issued, lineage.gives_way) = (urgent_issued, is_urgent && urgent != version);
     // Only the issuer overrules a revoked key by a routine release.
     let revoked_before = match is_urgent {
         _ if routine::is_delegates(&ledger.trust, key) => None,

@@ -4,9 +4,10 @@
 //! An operator who publishes a file urgently vouches for it against every revocation. A halt or a rollback brings back an
 //! old bundle, so where the history may be incomplete it must give way to a revocation that is unknown here.
 
+use driftcast_format::statement::PublicKey;
 use driftcast_format::{ClassName, Timestamp, Version};
 
-use super::{Content, Decision};
+use super::{Content, Decision, routine};
 use crate::history::{History, Mark};
 use crate::replica::ledger::{Ledger, is_delegated};
 use crate::replica::machine::Machine;
@@ -14,11 +15,12 @@ use crate::replica::machine::Machine;
 /// The date of a made-up urgent version. In a conflict it loses to every revocation, whatever their machines' clocks.
 const EARLIEST: Timestamp = Timestamp(0);
 
-/// The urgent version of the release that makes `decision` as `version`, and its `urgent_issued`.
+/// The urgent version of the release by which `key` makes `decision` as `version`, and its `urgent_issued`.
 pub(super) fn of(
     machine: &Machine,
     ledger: &Ledger,
     class: &ClassName,
+    key: PublicKey,
     decision: &Decision,
     version: Version,
     now: Timestamp,
@@ -32,11 +34,11 @@ pub(super) fn of(
     let doubted = present.filter(|present| machine.may_lack_successor(ledger, present));
     let (claimed, date) = match (&decision.content, doubted) {
         _ if !decision.urgent => (included, None),
-        (Content::General, Some(_)) if is_delegated(root, class) => {
-            (just_above_urgent(history, included), Some(EARLIEST))
-        }
+        (Content::General, Some(_)) if is_delegated(root, class) => (just_above(included), Some(EARLIEST)),
         (Content::General, Some(present)) => (halted(history, &Mark::from(&**present)).unwrap_or(included), None),
-        (Content::Earlier(_) | Content::Named(_), Some(_)) => (just_above(history), Some(EARLIEST)),
+        (Content::Earlier(_) | Content::Named(_), Some(_)) => {
+            (just_above(included.max(above_revoked_keys(machine, ledger, class, key))), Some(EARLIEST))
+        }
         _ => (version, None),
     };
     let urgent = claimed.max(included).min(version);
@@ -52,15 +54,21 @@ fn halted(history: &History, present: &Mark) -> Option<Version> {
     }
 }
 
-/// The lowest version that beats every step of a rollout. A signer of a delegated class may have begun the
-/// rollout without hearing of another's revocation.
-fn just_above_urgent(history: &History, included: Version) -> Version {
-    let first = history.marks.keys().next().filter(|_| included == Version::NONE);
-    Version(first.map_or(included, |first| first.rank.decision).0.saturating_add(1))
+/// The lowest version that is urgent to the holders of every known decision. Any of those may have been made without
+/// hearing of another signer's revocation, so it is not above the decisions themselves.
+fn just_above(included: Version) -> Version {
+    Version(included.max(Version::new(1, 0)).0.saturating_add(1))
 }
 
-/// The lowest version that is urgent to the holders of every known decision.
-fn just_above(history: &History) -> Version {
-    let decisions = history.marks.keys().cloned().chain(history.staged_marks()).map(|mark| mark.rank.decision);
-    Version(decisions.max().unwrap_or(Version::NONE).0.saturating_add(1))
+/// A version above all that revoked keys have signed, unless a key that was spared may have an unheard revocation there.
+fn above_revoked_keys(machine: &Machine, ledger: &Ledger, class: &ClassName, key: PublicKey) -> Version {
+    let Ledger { state, trust, .. } = ledger;
+    let knows_own = !machine.stores.is_cut_off && !state.restores.may_lack_release(class);
+    let spares_no_other = |epoch: &u32| {
+        let listed = trust.root_at(*epoch).into_iter().flat_map(|root| &root.release_keys);
+        let mut spared = listed.filter(|it| it.allows(class) && routine::outlasted(trust, it.key, class, *epoch));
+        spared.all(|it| it.key == key && knows_own)
+    };
+    let revocations = trust.stated_revocations().chain(state.revocations.iter().copied());
+    revocations.filter(spares_no_other).max().map_or(Version::NONE, |epoch| Version::new(epoch, 0))
 }

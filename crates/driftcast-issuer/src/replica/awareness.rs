@@ -1,5 +1,5 @@
-//! Which revocations the signers of a delegated class have heard of. Each release hands that on to the next as a version
-//! vector, so a signer can tell that its own was replaced unheard, however many releases it has missed.
+//! Which revocations and decisions the signers of a delegated class have heard of. Each release hands that on to the next
+//! as version vectors, so a signer can tell that its own was replaced unheard, however many releases it has missed.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -14,41 +14,72 @@ use crate::history::Mark;
 /// class whose delegates have been replaced has more signers. The longest silent then pass for unheard.
 const MAX_SIGNERS: usize = 16;
 
+/// What a vector counts.
+#[derive(Clone, Copy)]
+pub(crate) enum Subject {
+    Revocations,
+    Decisions,
+}
+
+impl Subject {
+    fn version_of(self, mark: &Mark) -> Version {
+        match self {
+            Self::Revocations => mark.urgent(),
+            Self::Decisions => mark.id().version,
+        }
+    }
+
+    /// What a release that does not say is taken to have heard. A needless conflict can be settled, and a hidden one
+    /// undoes a revocation. But no routine release of an earlier program should raise an alarm.
+    fn assumed(self, mark: &Mark) -> Awareness {
+        let through = match self {
+            Self::Revocations => Version::NONE,
+            Self::Decisions => mark.id().version,
+        };
+        Awareness { through, signers: Vec::new() }
+    }
+}
+
 /// What a new decision that `key` signs has heard of: all that the class's latest releases had, and those themselves.
-pub(crate) fn of_next(ledger: &Ledger, class: &ClassName, key: PublicKey) -> Awareness {
+pub(crate) fn of_next(ledger: &Ledger, class: &ClassName, key: PublicKey, subject: Subject) -> Awareness {
     let (mut through, mut latest) = (Version::NONE, BTreeMap::new());
     for mark in ledger.state.history(class).live() {
-        let Some(told) = ledger.release(class, &mark).map(|release| told_by(&ledger.trust, release)) else { continue };
+        let told = ledger.release(class, &mark).map(|release| told_by(&ledger.trust, release, subject));
+        let told = told.unwrap_or_else(|| subject.assumed(&mark));
         // A thief must not answer for revocations that are still to come.
-        let bounded = |urgent: Version| urgent.min(mark.urgent());
+        let bounded = |version: Version| version.min(subject.version_of(&mark));
         through = through.max(bounded(told.through));
-        for (signer, urgent) in told.signers {
+        for (signer, version) in told.signers {
             let known = latest.entry(signer).or_insert(Version::NONE);
-            *known = bounded(urgent).max(*known);
+            *known = bounded(version).max(*known);
         }
     }
     let own = ledger.trust.root().release_keys.iter().find(|listed| listed.key == key).map(id);
     let mut signers: Vec<_> = latest.into_iter().filter(|(signer, _)| Some(*signer) != own).collect();
-    signers.sort_by_key(|(_, urgent)| Reverse(*urgent));
+    signers.sort_by_key(|(_, version)| Reverse(*version));
     signers.truncate(MAX_SIGNERS);
-    signers.retain(|(_, urgent)| *urgent > through);
+    signers.retain(|(_, version)| *version > through);
     Awareness { through, signers }
 }
 
-/// Whether `later` shows no word of the revocation that `earlier` is or includes.
-pub(crate) fn is_unaware(trust: &Trust, later: &Release, earlier: &Release) -> bool {
-    let (signer, urgent) = (trust.signer_of(earlier).map(id), Mark::from(&**earlier).urgent());
-    let covers = |(other, known): &(SignerId, Version)| *known == urgent || (Some(*other) == signer && *known > urgent);
-    let told = told_by(trust, later);
-    told.through < urgent && !told.signers.iter().any(covers)
+/// Whether `later` shows no word of `earlier`, or of the revocation that it is or includes.
+pub(crate) fn is_unaware(trust: &Trust, later: &Release, earlier: &Release, subject: Subject) -> bool {
+    let (signer, version) = (trust.signer_of(earlier).map(id), subject.version_of(&Mark::from(&**earlier)));
+    let covers =
+        |(other, known): &(SignerId, Version)| *known == version || (Some(*other) == signer && *known > version);
+    let told = told_by(trust, later, subject);
+    told.through < version && !told.signers.iter().any(covers)
 }
 
-/// A release's awareness, with the entry for its own signer that it leaves out. One that does not say what its signer had
-/// heard is taken to have heard nothing: a needless conflict can be settled, and a hidden one undoes a revocation.
-fn told_by(trust: &Trust, release: &Release) -> Awareness {
-    let nothing = Awareness { through: Version::NONE, signers: Vec::new() };
-    let mut told = release.lineage.awareness.clone().unwrap_or(nothing);
-    told.signers.extend(trust.signer_of(release).map(|signer| (id(signer), Mark::from(&**release).urgent())));
+/// A release's awareness, with the entry for its own signer that it leaves out.
+fn told_by(trust: &Trust, release: &Release, subject: Subject) -> Awareness {
+    let mark = Mark::from(&**release);
+    let stated = match subject {
+        Subject::Revocations => &release.lineage.awareness,
+        Subject::Decisions => &release.lineage.decisions_heard,
+    };
+    let mut told = stated.clone().unwrap_or_else(|| subject.assumed(&mark));
+    told.signers.extend(trust.signer_of(release).map(|signer| (id(signer), subject.version_of(&mark))));
     told
 }
 

@@ -18,7 +18,7 @@ use super::precedence::Precedence;
 use super::shelf::Shelf;
 use super::state::{State, statements};
 use super::stores::Stores;
-use super::turn::Turn;
+use super::turn::{Turn, Whom};
 use super::{arrivals, format1, format2, hearing, log, spare, trust_file, upkeep};
 use crate::clock::Moment;
 use crate::error::At;
@@ -399,7 +399,7 @@ impl Machine {
             arrivals::announce_in_store(self, stored, &mut next);
             self.claim_lane(&mut next);
             if turn.is_none() && *state != (State { heartbeat: state.heartbeat, ..stored.clone() }) {
-                *turn = self.stores.remote.clone().and_then(|store| Turn::ask(store, self.stores.failed_swap.clone()));
+                *turn = Turn::ask(&self.stores, Whom::Heartbeats);
             }
         }
         if let Some(page) = next.log.turn_page() {

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use driftcast_format::ClassName;
 use driftcast_format::statement::{Release, Trust};
 
-use super::awareness;
+use super::awareness::{self, Subject};
 use super::log::Log;
 use super::state::Class;
 use super::unchecked::Unchecked;
@@ -31,12 +31,15 @@ pub(super) fn note_hidden(known: &mut Class, other: &Class, trust: impl FnOnce()
                 let Some((later, earlier)) = signed(head).zip(signed(mark)) else { return is_contested };
                 let should_tell =
                     is_contested || union.marks[head] == Source::Colleague || later.lineage.awareness.is_some();
-                let is_unaware = trust.as_ref().is_some_and(|trust| awareness::is_unaware(trust, &later, &earlier));
+                let is_unaware = trust
+                    .as_ref()
+                    .is_some_and(|trust| awareness::is_unaware(trust, &later, &earlier, Subject::Revocations));
                 let signer = |release| trust.as_ref()?.signer_of(release).map(|listed| listed.key);
                 let is_one_colleagues = union.marks[head] == Source::Colleague && signer(&later) == signer(&earlier);
-                // Of other signers' decisions, a statement tells only which revocations were heard.
+                // An earlier program's statement tells only which revocations were heard.
                 (is_contested && !mark.is_urgent() && !is_one_colleagues)
                     || (!has_heir && (later.overlooks(&earlier) || (should_tell && is_unaware)))
+                    || trust.as_ref().is_some_and(|trust| has_missed(trust, &later, &earlier))
             };
             strays.extend(union.hides_stray(mark, overlooks).then(|| mark.id()));
         }
@@ -52,12 +55,19 @@ pub(super) fn note_late(class: &mut Class, trust: &Trust, release: &Release) {
             && release.lineage.awareness.is_some()
             && trust.upholds(release)
             && !class.history.marks.contains_key(&Mark::from(&**release));
-        head.overlooks(release) || (should_tell && awareness::is_unaware(trust, &head, release))
+        let is_unaware =
+            || awareness::is_unaware(trust, &head, release, Subject::Revocations) || has_missed(trust, &head, release);
+        head.overlooks(release) || (should_tell && is_unaware())
     };
     let mark = Mark::from(&**release);
     if class.history.hides_stray(&mark, |head| statement(class, trust, head).is_some_and(overlooks)) {
         class.history.note_strays([mark.id()]);
     }
+}
+
+/// Whether `later` says that its signer had not heard of a decision that is still in force.
+fn has_missed(trust: &Trust, later: &Release, earlier: &Release) -> bool {
+    trust.upholds(earlier) && awareness::is_unaware(trust, later, earlier, Subject::Decisions)
 }
 
 fn statement(class: &Class, trust: &Trust, mark: &Mark) -> Option<Release> {

@@ -2,7 +2,8 @@
 //!
 //! Every heartbeat swaps the head, so a writer that needs longer than their period would always lose. Such a writer keeps
 //! a file in the store that asks heartbeats to wait. The file says when it expires, so one that dies or is paused holds
-//! them up only briefly. It is no lock: the swap alone decides what is committed.
+//! them up only briefly. It is no lock: the swap alone decides what is committed. One that goes on losing asks the same of
+//! routine publications.
 
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::sync::{Arc, Mutex};
@@ -11,10 +12,10 @@ use std::time::Duration;
 
 use driftcast_store::locked;
 
+use super::stores::Stores;
 use crate::clock::Moment;
 use crate::store::Store;
 
-const FILE: &str = "turn";
 /// A writer asks once it has tried for this long, and then again at this period.
 const PATIENCE: Duration = Duration::from_secs(5);
 /// The next request may have to queue behind the writer's own upload.
@@ -23,6 +24,22 @@ const LIFETIME_US: u64 = 45_000_000;
 pub(crate) const LONGEST_US: u64 = 300_000_000;
 /// How long a machine does not ask after a swap has failed.
 const REST: Duration = Duration::from_secs(900);
+
+/// Who is asked to wait.
+#[derive(Clone, Copy)]
+pub(crate) enum Whom {
+    Heartbeats,
+    Jobs,
+}
+
+impl Whom {
+    fn file(self) -> &'static str {
+        match self {
+            Self::Heartbeats => "turn",
+            Self::Jobs => "precedence",
+        }
+    }
+}
 
 /// When a swap of this machine's last failed. The turn would not help one whose uploads hang, and would only keep the
 /// others from signing.
@@ -45,8 +62,9 @@ pub(crate) struct Turn {
 }
 
 impl Turn {
-    /// `None` if the store has no clock by which a request could expire.
-    pub fn ask(store: Arc<dyn Store>, failure: Failure) -> Option<Self> {
+    /// `None` without a shared store that has a clock, by which a request could expire.
+    pub fn ask(stores: &Stores, whom: Whom) -> Option<Self> {
+        let (store, failure) = (stores.shared().and(stores.remote.clone())?, stores.failed_swap.clone());
         store.clock()?;
         let (_until_dropped, dropped) = mpsc::channel();
         thread::spawn(move || {
@@ -54,11 +72,11 @@ impl Turn {
             while dropped.recv_timeout(PATIENCE) == Err(RecvTimeoutError::Timeout) {
                 let Some(clock) = store.clock().filter(|_| !failure.is_recent()) else { break };
                 let expiry_us = clock.at(Moment::now()).earliest_us + LIFETIME_US;
-                let _ = store.put(&[(FILE.into(), expiry_us.to_string().into())]);
+                let _ = store.put(&[(whom.file().into(), expiry_us.to_string().into())]);
                 has_asked = true;
             }
             if has_asked {
-                let _ = store.remove(&[FILE.into()]);
+                let _ = store.remove(&[whom.file().into()]);
             }
         });
         Some(Self { _until_dropped })
@@ -66,9 +84,9 @@ impl Turn {
 }
 
 /// Whether a writer is asking for the turn. A store that cannot say holds nothing up.
-pub(crate) fn is_asked(store: &dyn Store) -> bool {
+pub(crate) fn is_asked(store: &dyn Store, whom: Whom) -> bool {
     let left_us = || {
-        let expiry_us: u64 = str::from_utf8(&store.get(FILE).ok()??).ok()?.parse().ok()?;
+        let expiry_us: u64 = str::from_utf8(&store.get(whom.file()).ok()??).ok()?.parse().ok()?;
         expiry_us.checked_sub(store.clock()?.at(Moment::now()).latest_us)
     };
     left_us().is_some_and(|left_us| left_us <= LIFETIME_US)

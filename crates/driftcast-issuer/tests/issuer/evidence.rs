@@ -8,7 +8,7 @@ use driftcast_store::FakeDisk;
 use crate::support::{Rig, class, noise};
 
 /// An issuer, and delegates of `list` that have heard nothing.
-fn delegating<const N: usize>() -> (Rig, [Rig; N]) {
+pub fn delegating<const N: usize>() -> (Rig, [Rig; N]) {
     let rig = Rig::new(1);
     let keys = [(); N].map(|()| rig.key());
     let delegate = keys.iter().map(|key| ReleaseKey::new(key.public(), vec![class("list")])).collect();
@@ -83,6 +83,25 @@ fn a_delegate_that_has_heard_a_revocation_raises_no_alarm_however_many_of_its_re
         rig.hear(&publish(&other, &rig, true, 2));
         rig.hear(&revocation);
         assert_eq!(losers(&rig), []);
+    }
+}
+
+#[test]
+fn a_routine_release_is_in_conflict_only_if_it_was_not_heard_however_many_later_ones_are_missed() {
+    for (is_apart, is_heard_late) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (rig, [one, other]) = delegating();
+        let first = publish(&one, &rig, true, 1);
+        [&rig, &other].iter().for_each(|listener| _ = listener.hear(&first));
+        let second = publish(&other, &rig, true, 1);
+        [&rig, &one].iter().for_each(|listener| _ = listener.hear(&second));
+        let routine = publish(&other, &rig, false, 1);
+        if !is_apart {
+            one.hear(&routine);
+        }
+        let mut heard = [routine.clone(), publish(&one, &rig, true, 3)];
+        heard.rotate_left(usize::from(is_heard_late));
+        heard.iter().for_each(|release| _ = rig.hear(release));
+        assert_eq!(losers(&rig), Vec::from_iter(is_apart.then_some(routine.version)));
     }
 }
 

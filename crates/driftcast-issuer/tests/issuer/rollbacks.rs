@@ -1,6 +1,8 @@
 //! A rollback undoes only the revocations that its operator chose to.
 
-use crate::support::{Rig, class, versions};
+use crate::evidence::delegating;
+use crate::support::{Rig, class, revocation, versions};
+use driftcast_core::statement::Release;
 use driftcast_core::{Bytes, Version};
 use driftcast_issuer::{Change, Content, Decision, IssuerError};
 use driftcast_store::FakeDisk;
@@ -18,6 +20,16 @@ fn refused_for(rig: &Rig, target: Version, urgent: bool, undo: &[Version]) -> Ve
     });
     assert_eq!(rehearsed, decided);
     decided
+}
+
+/// Whether a device that has `active` fetches `back` as urgent traffic, and beams take it for a new revocation.
+fn is_hurried(back: &Release, active: &Release) -> bool {
+    back.urgent > active.urgent && back.urgent_at() == Some(back.issued)
+}
+
+fn roll_back(rig: &Rig, target: &Release) -> Release {
+    let decision = Decision { content: Content::Earlier(target.version), urgent: true, now: rig.tick() };
+    rig.issuer.decide(rig.issuer.begin(&class("list")).unwrap(), &decision, &|_| ()).unwrap().release
 }
 
 #[test]
@@ -63,7 +75,7 @@ fn a_rollback_in_an_outage_is_urgent_to_devices_but_loses_to_an_unheard_revocati
     let (revocation, alone) = (first.publish_urgent("list", &deny), second.issuer.without_store());
     let decision = Decision { content: Content::Earlier(good.version), urgent: true, now: first.tick() };
     let back = alone.decide(alone.begin(&class("list")).unwrap(), &decision, &|_| ()).unwrap().release;
-    assert!(back.may_follow(&bad) && back.urgent > bad.version && !back.may_follow(&revocation));
+    assert!(back.may_follow(&bad) && is_hurried(&back, &bad) && !back.may_follow(&revocation));
     second.issuer.finish().unwrap();
     let (sent, bundle) = first.exported("list").unwrap();
     assert!(bundle == deny && sent.may_follow(&back));
@@ -91,4 +103,43 @@ fn a_rollback_in_an_outage_undoes_the_urgent_release_straight_after_its_target()
     assert!(matches!(roll_back(false), Err(IssuerError::Undoes { .. })));
     let back = roll_back(true).unwrap().release;
     assert!(back.sha256 == good.sha256 && back.may_follow(&bad) && back.urgent > bad.version);
+}
+
+#[test]
+fn a_delegates_rollback_gives_way_to_an_older_revocation_and_is_named_by_its_line_each_time() {
+    let ((rig, [delegate]), [good, bad, deny]) = (delegating(), versions());
+    let good = delegate.publish_urgent("list", &good);
+    rig.clock.set(delegate.tick());
+    let revocation = rig.publish_urgent("list", &deny);
+    delegate.clock.set(rig.tick());
+    let bad = delegate.publish("list", &bad);
+    let (mut active, mut backs) = (bad.clone(), Vec::new());
+    for _ in 0..2 {
+        let back = roll_back(&delegate, &good);
+        assert!(back.may_follow(&active) && is_hurried(&back, &active) && !back.may_follow(&revocation));
+        backs.push(back.version);
+        assert_eq!(refused_for(&delegate, bad.version, false, &[]), backs);
+        active = delegate.publish("list", &Bytes::from("worse"));
+        assert!(active.urgent_at() < Some(back.issued));
+    }
+}
+
+#[test]
+fn a_delegates_rollback_replaces_an_unheard_urgent_release_only_if_no_key_that_was_spared_can_have_signed_it() {
+    fn replaces<const DELEGATES: usize>(change: &Change) -> bool {
+        let ((rig, delegates), [good, unheard, later]) = (delegating::<DELEGATES>(), versions());
+        let good = delegates[0].publish_urgent("list", &good);
+        rig.clock.set(delegates[0].tick());
+        let unheard = rig.stolen().publish_urgent("list", &unheard);
+        rig.rotate(change);
+        rig.rotate(&Change::default());
+        let later = rig.publish_urgent("list", &later);
+        delegates[0].issuer.adopt(&rig.trust(), &[], None).unwrap();
+        delegates[0].clock.set(rig.tick());
+        let back = roll_back(&delegates[0], &good);
+        assert!(!back.may_follow(&later));
+        back.may_follow(&unheard)
+    }
+    assert!(replaces::<1>(&revocation()));
+    assert!(!replaces::<1>(&Change::default()) && !replaces::<2>(&revocation()));
 }

@@ -34,9 +34,13 @@ pub fn import(args: &CarryArgs, rereader: Rereader) -> Result<()> {
     let named = || format!("cannot import {}", args.file.display());
     let file = File::open(&args.file).map_err(Into::into).and_then(seekable).with_context(named)?;
     let parcel = OpenParcel::read(RealDisk::blob(file.try_clone()?)?).with_context(named)?;
-    let brought: BTreeMap<_, _> = releases(&parcel).into_iter().map(|it| (it.class.clone(), it)).collect();
+    let mut brought: BTreeMap<_, _> = releases(&parcel).into_iter().map(|it| (it.class.clone(), it)).collect();
     let (report, status) = take_all(&args.place, terms.as_ref(), &file, &parcel, &brought).with_context(named)?;
     println!("{} statements were new, and {} were known or superseded", report.accepted, report.not_newer);
+    // The report has any fault with the retirement of a class that the device never had.
+    let has_had =
+        |name: &ClassName| status.classes.get(name).is_some_and(|it| it.version.or(it.newest_version).is_some());
+    brought.retain(|name, release| has_had(name) || !release.retires || release.rollout.is_some());
     // Only the disk can say what has happened. The node knows why something has not.
     let saved = args.place.inspect_running()?.state;
     let mut faults = unrelayed(&args.place, &parcel, &status, &saved);

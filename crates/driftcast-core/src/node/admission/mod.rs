@@ -501,7 +501,9 @@ impl Context<'_> {
                 && !top.lineage.postdated.contains(&release.place().id())
                 && (top.issued < release.issued || top.version == release.version)
         };
-        top.map_or(!is_upheld, is_later).then_some(StatementError::Invalid(match top {
+        // A device that has nothing of a class is as its retirement would leave it.
+        let is_needless = release.retires && release.rollout.is_none() && class.is_none_or(|it| it.active.is_none());
+        top.map_or(!is_upheld && !is_needless, is_later).then_some(StatementError::Invalid(match top {
             _ if !is_upheld => "a later root has replaced the key that signed the release",
             Some(top) if top.version == release.version => "the device has another bundle with the release's version",
             _ => "the release is dated after the device's own, but has a lower version; if it is the last in `issuer log`, \

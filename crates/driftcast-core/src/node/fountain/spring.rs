@@ -211,9 +211,6 @@ fn listed(catalog: &Catalog, payloads: &Payloads) -> Vec<Listed> {
     let newest = catalog.classes.values().filter(|class| catalog.may_beam(class)).flat_map(|class| &class.newest);
     let held = newest.filter(|it| it.len == 0 || it.payloads().take(1).all(|spec| payloads.is_whole(spec.id)));
     let since_ms = catalog.signed_time().unix_ms() - URGENT_MS;
-    let urgent_at = |release: &Release| {
-        let at = Timestamp(release.urgent.counter()).min(release.issued);
-        (release.urgent != Version::NONE && at.unix_ms() > since_ms).then_some(at)
-    };
+    let urgent_at = |release: &Release| release.urgent_at().filter(|at| at.unix_ms() > since_ms);
     held.map(|release| Listed { release: release.clone(), urgent_at: urgent_at(release) }).collect()
 }

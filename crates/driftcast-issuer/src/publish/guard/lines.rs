@@ -2,14 +2,14 @@
 //!
 //! Every format has its own way to part lines: quotes, commas, tags, comment marks, escapes. None is listed here.
 //! A line is known by its looks, and a short last one by having the same bytes before it as the line above. Lines that
-//! are all short look like any words, so they are known by having the same bytes between them, and either one
-//! length or as many capitals as an encoding has.
+//! are all short look like any words, so they are known by having the same bytes between them, but for the
+//! amount of white space, and either one length or as many capitals as an encoding has.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
 use std::iter::successors;
 
-use super::words::{DIGITS, Word, is_digit, read, unescape, word_from, words_from};
+use super::words::{DIGITS, Word, gap_len, is_digit, read, unescape, word_from, words_from};
 
 /// A shorter word starts no run of long lines, and ends the one that it is part of.
 const MIN_LINE_CHARS: usize = 16;
@@ -80,11 +80,11 @@ impl<'a> Text<'a> {
             for between in 0..=MAX_GAP_WORDS {
                 let (Some(&second), Some(&third)) = (ahead.get(between), ahead.get(2 * between + 1)) else { break };
                 // In noise the gaps' lengths are often equal, and their first bytes seldom, so this branch is predictable.
-                if self.bytes[first.end] != self.bytes[second.end] {
+                if !may_start_alike(self.bytes[first.end], self.bytes[second.end]) {
                     continue;
                 }
                 let gap = &self.bytes[first.end..second.start];
-                if third.start - second.end != gap.len() || !self.bytes[second.end..].starts_with(gap) {
+                if gap_len(&self.bytes[second.end..], gap) != Some(third.start - second.end) {
                     continue;
                 }
                 let known = self.surveys[between].get();
@@ -122,9 +122,14 @@ impl<'a> Text<'a> {
     fn lines(&self, first: Word, gap: &[u8], width: Option<usize>) -> impl Iterator<Item = Word> {
         successors(Some(first), move |line| {
             let is_whole = line.start == first.start || width.is_none_or(|width| line.digits == width);
-            let goes_on = is_whole && self.bytes[line.end..].starts_with(gap);
-            goes_on.then_some(line.end + gap.len()).and_then(|at| word_from(self.bytes, at, at))
+            is_whole.then(|| self.word_after(*line, gap))?
         })
+    }
+
+    /// The word that `gap` parts from `line`.
+    fn word_after(&self, line: Word, gap: &[u8]) -> Option<Word> {
+        let at = line.end + gap_len(&self.bytes[line.end..], gap)?;
+        word_from(self.bytes, at, at)
     }
 
     fn survey(&self, first: Word, gap: &[u8]) -> Survey {
@@ -186,8 +191,7 @@ impl<'a> Text<'a> {
         if line.digits < MIN_LINE_CHARS || unescape(rest)?.0 == b'=' {
             return None;
         }
-        let same_gap = rest.starts_with(gap).then_some(line.end + gap.len());
-        if let Some(next) = same_gap.and_then(|at| word_from(self.bytes, at, at)) {
+        if let Some(next) = self.word_after(line, gap) {
             return Some(next);
         }
         let word_near = |at| word_from(self.bytes, at, line.end + MAX_GAP_BYTES);
@@ -205,4 +209,10 @@ impl<'a> Text<'a> {
     fn has(&self, word: Word, is_wanted: impl Fn(&u8) -> bool) -> bool {
         self.bytes[word.start..word.end].iter().any(is_wanted)
     }
+}
+
+/// Whether gaps with these first bytes may be the same.
+fn may_start_alike(one: u8, other: u8) -> bool {
+    let may_be_blank = |byte: u8| byte.is_ascii_whitespace() || matches!(byte, b'\\' | b'%' | b'&');
+    one == other || (may_be_blank(one) && may_be_blank(other))
 }

@@ -248,6 +248,24 @@ fn a_key_in_uneven_lines_is_found_and_a_sound_archive_in_them_passes() {
 }
 
 #[test]
+fn a_key_is_found_and_a_sound_archive_passes_whatever_white_space_ends_their_lines() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    for width in [1, 4, 12, 15, 20, 64].into_iter().cycle().take(60) {
+        let (mut bare, mut noise) = (key()[..48].to_vec(), [0; 120]);
+        rng.fill(&mut bare[16..]);
+        rng.fill(&mut noise);
+        for (content, is_key) in [(bzip2(&bare), true), (bare, true), (bzip2(&noise), false)] {
+            // A backslash joins lines only if nothing follows it.
+            for text in carriers(&content, width).into_iter().filter(|text| !text.contains("\\\n")) {
+                let ragged = |line| format!("{line}{}", ["\n", " \n", "\t \n", "\r\n", "\n\n"][rng.usize(..5)]);
+                let text: String = text.lines().map(ragged).collect();
+                assert_eq!(search(text.as_bytes()).is_err(), is_key, "{text}");
+            }
+        }
+    }
+}
+
+#[test]
 fn a_sound_archive_in_base64_passes_whatever_its_last_line_and_a_cut_one_is_refused() {
     let mut noise = [0; 120];
     fastrand::Rng::with_seed(1).fill(&mut noise);

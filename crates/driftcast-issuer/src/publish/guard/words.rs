@@ -48,6 +48,29 @@ pub(super) fn unescape(bytes: &[u8]) -> Option<(u8, usize)> {
     escaped.or(bytes.first().map(|byte| (*byte, 1)))
 }
 
+/// How many bytes of white space, escaped or not, `bytes` start with, and whether they end a line.
+fn blank(bytes: &[u8]) -> (usize, bool) {
+    let (mut at, mut ends_line) = (0, false);
+    while let Some((character, len)) = unescape(&bytes[at..]).filter(|(character, _)| character.is_ascii_whitespace()) {
+        (at, ends_line) = (at + len, ends_line || matches!(character, b'\n' | b'\r'));
+    }
+    (at, ends_line)
+}
+
+/// How many bytes `gap` takes at the start of `bytes`, if other white space may stand for its own. A line's end
+/// stands for no space, or a mark such as `REM ` would pass for a line.
+pub(super) fn gap_len(bytes: &[u8], mut gap: &[u8]) -> Option<usize> {
+    let mut at = 0;
+    while let Some(expected) = gap.first() {
+        let (own, found) = match blank(gap) {
+            (0, _) => (1, usize::from(bytes.get(at) == Some(expected))),
+            (own, ends_line) => (own, Some(blank(&bytes[at..])).filter(|it| it.1 == ends_line)?.0),
+        };
+        (gap, at) = (&gap[own..], (found > 0).then_some(at + found)?);
+    }
+    Some(at)
+}
+
 /// Digits with nothing between them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Word {

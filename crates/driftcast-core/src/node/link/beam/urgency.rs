@@ -4,9 +4,9 @@
 
 use super::first::Age;
 use super::shares::PROMISE_S;
+use crate::Timestamp;
 use crate::node::catalog::Catalog;
 use crate::statement::{Release, Statement};
-use crate::{Timestamp, Version};
 
 pub const HOUR_S: f64 = 3600.0;
 /// A release is [news](super::shares::Lack::News) for this long.
@@ -70,9 +70,7 @@ impl<'a> Urgency<'a> {
 
     /// It is infinite if the release has no urgent version.
     pub fn urgent_age_s(&self, release: &Release) -> f64 {
-        // A release that is signed again keeps its issue time, but not its counter.
-        let age_s = self.signed_age_s(release, Timestamp(release.urgent.counter()).min(release.issued));
-        if release.urgent == Version::NONE { f64::INFINITY } else { age_s }
+        release.urgent_at().map_or(f64::INFINITY, |at| self.signed_age_s(release, at))
     }
 
     /// The roots after the first, oldest first, each with its age.
