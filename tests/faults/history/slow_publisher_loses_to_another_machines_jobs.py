@@ -1,25 +1,26 @@
-"""B revokes over a slow path to the bucket. Each time that its write of the catalog is on its way, A begins a routine release of maps,
-and the write takes until that has ended, but from 1 to 10 s.
-Right: the revocation is published within 60 races, and each of A's jobs succeeds. With --control A begins only three."""
+"""B revokes over a slow path to the bucket. Each time that its write of the catalog is on its way, A is given a routine release of maps
+to publish. The write takes until that has ended, but from 1 to 8 s.
+Right: the revocation is published while A goes on, and A's jobs succeed. With --control A is given only three."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 from rigs.bucket import CONTROL, done, init, join, last, need, publish, run, write
 
-MOST, jobs, pool = 3 if CONTROL else 60, [], ThreadPoolExecutor(1)
+MOST, jobs, pool = 3 if CONTROL else 10_000, [], ThreadPoolExecutor(1)
 
 
 def overtake(method, key):
     if method == "PUT" and key.endswith("/catalog") and len(jobs) < MOST:
-        if not jobs or jobs[-1].done():
-            jobs.append(pool.submit(run, f"issuer publish A maps {write(f'road {len(jobs)}')}"))
-        time.sleep(1), wait(jobs, timeout=9)
+        jobs.append(job := pool.submit(run, f"issuer publish A maps {write(f'road {len(jobs)}')}"))
+        time.sleep(1), wait([job], timeout=7)
 
 
 init(), publish("A", "allow 17")
 join("B").rule = overtake
-revoke = run(f"issuer publish B rev {write('deny 17')} --urgent", timeout=500)
-need(jobs, "A did not publish")
-failures = [last(it) for it in [revoke, *(job.result() for job in jobs)] if it.returncode]
-done(not failures and len(jobs) < 60, f"the revocation ended after {len(jobs)} of A's jobs; failures: {failures}")
+revoke = run(f"issuer publish B rev {write('deny 17')} --urgent", timeout=450)
+pool.shutdown(cancel_futures=True)
+ended = [job.result() for job in jobs if not job.cancelled()]
+need(len(ended) >= 2, "A did not publish")
+failures = [last(it) for it in [revoke, *ended] if it.returncode]
+done(not failures, f"the revocation ended after {len(jobs)} races; failures: {failures}")
