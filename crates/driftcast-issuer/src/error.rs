@@ -222,14 +222,15 @@ pub enum IssuerError {
     Unsealed,
     #[error(
         "a revocation of keys waits in {}, and this root would cancel it. Have that one signed and accepted, or run \
-         `driftcast issuer revoke` again. Only if no key was stolen, delete that file", .0.display()
+         `driftcast issuer revoke` again. Only if no key was stolen, delete {}", all_of(.0), all_of(.0)
     )]
-    RevocationWaits(PathBuf),
+    RevocationWaits(Vec<PathBuf>),
     #[error(
-        "a revocation of keys waits in {}, and this one would replace it and do less. Run `driftcast issuer revoke` with \
-         {flags} too. Only if that was a mistake, delete the file", path.display()
+        "a revocation of keys waits, and this one would replace it and do less. Run `driftcast issuer revoke` with \
+         {flags} too. Only if that was a mistake, delete {}",
+        all_of(paths)
     )]
-    RevokesLess { path: PathBuf, flags: String },
+    RevokesLess { paths: Vec<PathBuf>, flags: String },
     #[error(
         "a machine of this bucket has proposed a revocation of keys, and this root would cancel it. Have that one signed \
          and accepted there, or run `driftcast issuer revoke`, which takes every option of `rotate`"
@@ -331,4 +332,8 @@ impl<T> At<T> for io::Result<T> {
     fn at(self, path: impl Into<PathBuf>) -> crate::Result<T> {
         self.map_err(|cause| IssuerError::Io { path: path.into(), cause })
     }
+}
+
+fn all_of(paths: &[PathBuf]) -> String {
+    paths.iter().map(|path| path.display().to_string()).collect::<Vec<_>>().join(" and ")
 }

@@ -49,6 +49,11 @@ impl Paths {
         self.dir.join("next-root")
     }
 
+    /// A copy of a proposed revocation of keys, which stays whatever becomes of [`Self::proposal`].
+    pub fn waiting_revocation(&self) -> PathBuf {
+        self.dir.join("waiting-revocation")
+    }
+
     /// The least from which an issuer can start again.
     pub fn configuration(&self) -> [PathBuf; 3] {
         [self.keys(), self.settings(), self.trust()]

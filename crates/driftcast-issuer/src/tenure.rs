@@ -117,6 +117,11 @@ impl<'a> Tenure<'a> {
         saved.and_then(|()| self.place(path)).inspect_err(|_| drop(disk.remove(&draft))).at(path)?;
         disk.sync_dir(parent(path)).at(path)
     }
+
+    /// Removes `path` if it is there. No draft guards this, so a holder that is paused just here removes that one file late.
+    pub fn remove(&self, path: &Path) -> Result<()> {
+        self.check().and_then(|()| if_present(self.disk.remove(path))).map(drop).at(path)
+    }
 }
 
 fn has_lease_folder(paths: &Paths) -> bool {

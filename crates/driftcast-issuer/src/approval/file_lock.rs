@@ -21,7 +21,8 @@ use crate::{Result, lock};
 pub fn lock_file(file: &Path) -> Result<Lock> {
     let (folder, name) = (parent(file), file.file_name());
     let issuer = Paths::beside(folder);
-    if name == issuer.proposal().file_name() && issuer.settings().exists() {
+    let is_issuers = [issuer.proposal(), issuer.waiting_revocation()].iter().any(|it| it.file_name() == name);
+    if is_issuers && issuer.settings().exists() {
         // The issuer's own commands write this file under the lock of its directory.
         return lock::take(&RealDisk, folder);
     }

@@ -100,10 +100,7 @@ pub(crate) fn propose(
     keys.made_for(proposal.fleet()?);
     keys.save(&paths.keys())?;
     let mut keys = Some(keys);
-    machine.locked(|tenure| {
-        keys.take().into_iter().for_each(NewKeys::keep);
-        tenure.replace(&paths.proposal(), proposal.to_file())
-    })?;
+    waiting::save(machine, &ledger, &proposal, || keys.take().into_iter().for_each(NewKeys::keep))?;
     Ok(proposal)
 }
 
@@ -137,9 +134,7 @@ fn refuse_second_root(machine: &Machine, ledger: &Ledger, change: &Change) -> Re
 pub(crate) fn accept(machine: &Machine, proposal: &Proposal, unheard: bool) -> Result<Rotation> {
     let (trust, mut made) = (proposal.trust()?, None::<Rotation>);
     let (roots, mut repeater) = (signed_roots(&trust), Repeater::new(machine));
-    // The signatures cover only the root, so the copy that never left says best what else was meant.
-    let waiting = Proposal::read(&*machine.disk, &machine.paths.proposal()).ok();
-    let waiting = waiting.filter(|waiting| waiting.body() == proposal.body());
+    let waiting = waiting::original(machine, proposal);
     let revocation = waiting.iter().chain([proposal]).find_map(Proposal::revocation);
     if revocation.is_none() && machine.stores.remote.is_some() {
         authorship::note_rotation(machine, trust.root())?;
@@ -210,11 +205,11 @@ pub(crate) fn accept(machine: &Machine, proposal: &Proposal, unheard: bool) -> R
                 authorship::note(machine, own)?;
             }
         }
-        Ok(())
+        Ok(ledger)
     });
-    finished.map_err(|error| IssuerError::Unfinished(error.into()))?;
+    let ledger = finished.map_err(|error| IssuerError::Unfinished(error.into()))?;
     // What is left over can sign nothing that a device with the new root accepts.
-    let _ = discard_retired(machine, &trust);
+    let _ = discard_retired(machine, &trust).and_then(|()| waiting::discard_spent(machine, &ledger));
     Ok(rotation)
 }
 
@@ -297,7 +292,7 @@ fn require_online_keys(machine: &Machine, root: &RootBody) -> Result<()> {
     }
 }
 
-/// Removes the proposal and the online keys of earlier epochs. Root keys are never removed.
+/// Removes the online keys of earlier epochs. Root keys are never removed.
 fn discard_retired(machine: &Machine, trust: &Trust) -> Result<()> {
     let roots = (1..=trust.epoch()).map(|epoch| trust.root_at(epoch)).collect::<std::result::Result<Vec<_>, _>>()?;
     for (path, key) in machine.keyring()?.0 {
@@ -307,7 +302,7 @@ fn discard_retired(machine: &Machine, trust: &Trust) -> Result<()> {
             machine.disk.remove(&path).at(path)?;
         }
     }
-    machine.disk.remove(&machine.paths.proposal()).at(machine.paths.proposal())
+    Ok(())
 }
 
 pub(crate) fn is_online(root: &RootBody, key: PublicKey) -> bool {

@@ -1,7 +1,10 @@
 //! A revocation of keys that is proposed and not in force. No other root takes its place unless the operator chose that.
 //!
-//! The proposing machine has its file. A shared store has only its epoch, which stops a rotation but never a revocation,
-//! since a thief can write there.
+//! The proposing machine has its file, and a copy, since people carry that file away and put others in its place. A shared
+//! store has only its epoch, which stops a rotation but never a revocation, since a thief can write there.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
 
 use driftcast_format::statement::{Holder, PublicKey, RootBody};
 
@@ -29,42 +32,81 @@ pub(crate) fn announce(machine: &Machine, proposal: &Proposal) {
 }
 
 pub(crate) fn unmet(machine: &Machine, ledger: &Ledger) -> Option<UnmetRevocation> {
-    let own = own_proposal(machine).filter(|own| is_unmet(own, ledger)).map(|own| own.body().epoch);
-    let epoch = own.max(announced(&ledger.state))?;
+    let own = own_unmet(machine, ledger).map(|(_, own)| own.body().epoch);
+    let epoch = own.chain(announced(&ledger.state)).max()?;
     Some(if epoch > ledger.trust.epoch() { UnmetRevocation::Waiting } else { UnmetRevocation::Passed })
+}
+
+/// Makes `next` the root that waits here, if [`check`] allows. The caller's own check may be long past.
+pub(super) fn save(machine: &Machine, ledger: &Ledger, next: &Proposal, mut keep_keys: impl FnMut()) -> Result<()> {
+    let [copy, carried] = files(machine);
+    machine.locked(|tenure| {
+        check(machine, ledger, next)?;
+        keep_keys();
+        tenure.replace(&carried, next.to_file())?;
+        // A disk that has no room for the copy must not hold up a revocation.
+        let is_copied = next.revokes() && tenure.replace(&copy, next.to_file()).is_ok();
+        if is_copied { Ok(()) } else { tenure.remove(&copy) }
+    })
+}
+
+/// Removes the proposals that have nothing left to do. Another may have been made since a root was accepted.
+pub(super) fn discard_spent(machine: &Machine, ledger: &Ledger) -> Result<()> {
+    let is_spent = |own: &Proposal| own.body().epoch <= ledger.trust.epoch() && !is_unmet(own, ledger);
+    machine.locked(|tenure| own(machine).filter(|(_, own)| is_spent(own)).try_for_each(|(at, _)| tenure.remove(&at)))
 }
 
 /// Fails if `next` would take the place of a revocation, and do less.
 pub(super) fn check(machine: &Machine, ledger: &Ledger, next: &Proposal) -> Result<()> {
-    let (path, own) = (machine.paths.proposal(), own_proposal(machine));
-    // The signatures cover only the root, so the copy that never left says best what else was meant.
-    let is_own = |own: &Proposal| own.body() == next.body();
-    let revokes = next.revokes() || own.as_ref().is_some_and(|own| is_own(own) && own.revokes());
-    match own.filter(|own| !is_own(own)) {
-        Some(own) if is_unmet(&own, ledger) && !revokes => Err(IssuerError::RevocationWaits(path)),
-        Some(own) if is_unmet(&own, ledger) => {
-            let removals = spared(&own, next.body()).into_iter().map(|key| format!("--remove {}", hex::encode(key.0)));
-            let flags =
-                Vec::from_iter(removals.chain((own.overrules() && !next.overrules()).then(|| "--overrule".into())));
-            if flags.is_empty() { Ok(()) } else { Err(IssuerError::RevokesLess { path, flags: flags.join(" ") }) }
-        }
-        _ if revokes => Ok(()),
-        Some(own) if own.hides_purpose() && own.body().epoch == next.body().epoch => Err(IssuerError::MayRevoke(path)),
-        _ => announced(&ledger.state).map_or(Ok(()), |_| Err(IssuerError::RevocationAnnounced)),
+    let next = &original(machine, next).filter(Proposal::revokes).unwrap_or_else(|| next.clone());
+    let (paths, others): (Vec<_>, Vec<_>) =
+        own_unmet(machine, ledger).filter(|(_, own)| own.body() != next.body()).unzip();
+    if others.iter().any(|own| !next.revokes() || next.body().epoch < own.body().epoch) {
+        return Err(IssuerError::RevocationWaits(paths));
+    }
+    let removals = others.iter().flat_map(|own| spared(own, next.body()));
+    let mut flags = BTreeSet::from_iter(removals.map(|key| format!("--remove {}", hex::encode(key.0))));
+    flags.extend((others.iter().any(Proposal::overrules) && !next.overrules()).then(|| "--overrule".into()));
+    if !flags.is_empty() {
+        return Err(IssuerError::RevokesLess { paths, flags: Vec::from_iter(flags).join(" ") });
+    }
+    if next.revokes() {
+        return Ok(());
+    }
+    let is_rival = |own: &Proposal| own.body() != next.body() && own.body().epoch == next.body().epoch;
+    match own(machine).find(|(_, own)| own.hides_purpose() && is_rival(own)) {
+        Some((path, _)) => Err(IssuerError::MayRevoke(path)),
+        None => announced(&ledger.state).map_or(Ok(()), |_| Err(IssuerError::RevocationAnnounced)),
     }
 }
 
 /// As [`check`], for a root that comes back signed. If it was proposed before the revocation that waits here, its keys may
 /// have been stolen with the rest, whatever it does.
 pub(super) fn check_signed(machine: &Machine, ledger: &Ledger, next: &Proposal) -> Result<()> {
-    if own_proposal(machine).is_some_and(|own| own.body() != next.body() && is_unmet(&own, ledger)) {
-        return Err(IssuerError::RevocationWaits(machine.paths.proposal()));
+    let (paths, unmet): (Vec<_>, Vec<_>) = own_unmet(machine, ledger).unzip();
+    if unmet.first().is_some_and(|last_asked| last_asked.body() != next.body()) {
+        let others = paths.into_iter().zip(unmet).filter(|(_, own)| own.body() != next.body());
+        return Err(IssuerError::RevocationWaits(others.map(|(path, _)| path).collect()));
     }
     check(machine, ledger, next)
 }
 
-fn own_proposal(machine: &Machine) -> Option<Proposal> {
-    Proposal::read(&*machine.disk, &machine.paths.proposal()).ok()
+/// This machine's copy of `proposal`. The signatures cover only the root, so that says best what else was meant.
+pub(super) fn original(machine: &Machine, proposal: &Proposal) -> Option<Proposal> {
+    own(machine).map(|(_, own)| own).find(|own| own.body() == proposal.body())
+}
+
+/// The one that never leaves comes first.
+fn files(machine: &Machine) -> [PathBuf; 2] {
+    [machine.paths.waiting_revocation(), machine.paths.proposal()]
+}
+
+fn own(machine: &Machine) -> impl Iterator<Item = (PathBuf, Proposal)> {
+    files(machine).into_iter().filter_map(|path| Proposal::read(&*machine.disk, &path).ok().map(|own| (path, own)))
+}
+
+fn own_unmet(machine: &Machine, ledger: &Ledger) -> impl Iterator<Item = (PathBuf, Proposal)> {
+    own(machine).filter(|(_, own)| is_unmet(own, ledger))
 }
 
 fn announced(state: &State) -> Option<u32> {
@@ -74,8 +116,9 @@ fn announced(state: &State) -> Option<u32> {
 fn is_unmet(proposal: &Proposal, Ledger { state, trust, .. }: &Ledger) -> bool {
     let epoch = proposal.body().epoch;
     let is_accepted = trust.root_at(epoch).is_ok_and(|root| root == proposal.body());
-    let is_done = state.revocations.last() >= Some(&epoch) && spared(proposal, trust.root()).is_empty();
-    proposal.revokes() && !is_accepted && !is_done
+    let is_as_strong = |since: &u32| !proposal.overrules() || !state.plain_revocations.contains(since);
+    let is_done = state.revocations.range(epoch..).any(is_as_strong) && spared(proposal, trust.root()).is_empty();
+    proposal.revokes() && !is_accepted && !is_done && proposal.fleet().is_ok_and(|fleet| fleet == trust.fleet())
 }
 
 /// The keys that `proposal` removes and `root` lists.

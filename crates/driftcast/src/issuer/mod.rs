@@ -13,6 +13,7 @@ mod run;
 mod schedule;
 mod status;
 mod troubles;
+mod watchdog;
 
 use std::io::{Write, stdout};
 use std::os::unix::fs::MetadataExt;

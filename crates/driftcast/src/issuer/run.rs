@@ -16,6 +16,7 @@ use tracing::{info, warn};
 
 use super::Place;
 use super::status::{alarms, describe_losses, doubts, is_in_doubt, is_lost, is_suspect, note_lost};
+use super::watchdog::Watchdog;
 use crate::config::Rereader;
 use crate::daemon::control::{self, Request};
 use crate::daemon::{Clock, Handle, IssuerReport, Setup};
@@ -88,9 +89,9 @@ impl RunArgs {
             supply("cached news", NEWS_PERIOD, &feed, daemon.handle(), |feed| Ok(feed.cached_news()))?;
         }
         mend(feed.clone())?;
-        let relay = daemon.handle();
+        let (relay, mut watchdog) = (daemon.handle(), Watchdog::start(daemon.handle())?);
         supply("heartbeat", HEARTBEAT_CHECK_PERIOD, &feed, daemon.handle(), move |feed| {
-            let heartbeat = feed.heartbeat(clock.now());
+            let heartbeat = watchdog.watch(|| feed.heartbeat(clock.now()));
             // Between two tries nothing fails, and the trouble stands.
             match (feed.is_heartbeat_refused() || feed.is_key_unusable(), &heartbeat) {
                 (true, Ok(_)) => {}

@@ -105,6 +105,7 @@ impl CheckArgs {
 
     /// Adds a command line's checks to these of a config.
     pub fn add_flags(&mut self, flags: &Self) -> Result<()> {
+        let mut added = flags.check.clone();
         for check in self.check.extract_if(.., |check| flags.of(&check.class).is_some()) {
             ensure!(
                 flags.has(&check),
@@ -112,8 +113,12 @@ impl CheckArgs {
                  device init` with the config, or give DATA instead of --config to go by the device's settings",
                 check.class
             );
+            // It would otherwise run wherever this command does.
+            if let Some(saved) = added.iter_mut().find(|saved| saved.class == check.class && saved.dir.is_none()) {
+                saved.dir = check.dir;
+            }
         }
-        self.check.extend(flags.check.iter().cloned());
+        self.check.extend(added);
         self.check_timeout = self.check_timeout.max(flags.check_timeout);
         Ok(())
     }

@@ -68,10 +68,12 @@ pub fn check_classes(role: &str, programs: &[Program], may_run: impl Fn(&ClassNa
 }
 
 impl Program {
-    /// Whether it is the same command in the same directory, by whatever path.
+    /// Whether this saved command is `other` in the same directory, by whatever path. One that was saved without its
+    /// directory is known by its words.
     pub fn runs_as(&self, other: &Self) -> bool {
         let real_dir = |it: &Self| it.dir.clone().map(|dir| dir.canonicalize().unwrap_or(dir));
-        (&self.class, &self.words, real_dir(self)) == (&other.class, &other.words, real_dir(other))
+        (&self.class, &self.words) == (&other.class, &other.words)
+            && (self.dir.is_none() || real_dir(self) == real_dir(other))
     }
 
     /// Fails if the kernel could not start it.
