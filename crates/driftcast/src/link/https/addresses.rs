@@ -28,15 +28,17 @@ struct Record {
     doubted: VecDeque<IpAddr>,
     /// When one was last doubted, and the gap after that.
     last_move: Option<(Instant, Duration)>,
+    /// Whether the last lookup gave more than one.
+    are_several: bool,
 }
 
 impl Addresses {
     /// Puts `address` behind all others, and says whether it did. It does not if the last move was too recent.
     pub fn doubt(&self, address: IpAddr) -> bool {
-        let record = &mut *locked(&self.0);
-        if record.last_move.is_some_and(|(at, gap)| at.elapsed() < gap) {
+        if !self.may_move() {
             return false;
         }
+        let record = &mut *locked(&self.0);
         let gap = record.last_move.map_or(FIRST_GAP, |(_, gap)| LAST_GAP.min(2 * gap));
         record.last_move = Some((Instant::now(), gap));
         record.doubted.retain(|other| *other != address);
@@ -47,13 +49,22 @@ impl Addresses {
         true
     }
 
+    pub fn may_move(&self) -> bool {
+        locked(&self.0).last_move.is_none_or(|(at, gap)| at.elapsed() >= gap)
+    }
+
+    pub fn are_several(&self) -> bool {
+        locked(&self.0).are_several
+    }
+
     /// Notes that all is well, so that the next trouble leads to a move at once.
     pub fn settle(&self) {
         locked(&self.0).last_move = None;
     }
 
     fn sorted(&self, mut found: Vec<SocketAddr>) -> Vec<SocketAddr> {
-        let record = locked(&self.0);
+        let mut record = locked(&self.0);
+        record.are_several = found.iter().any(|address| *address != found[0]);
         found.sort_by_key(|address| record.doubted.iter().position(|doubted| *doubted == address.ip()));
         found
     }

@@ -125,18 +125,22 @@ impl Client {
         Ok(())
     }
 
-    /// Leaves a server that has failed or is stale, if its name may lead to another.
-    pub async fn move_on(&self) {
-        let last_peer = locked(&self.last_peer).take();
-        let Some(peer) = last_peer.filter(|peer| self.addresses.doubt(*peer)) else { return };
+    /// Whether a new connection may reach another server, as far as is known without a lookup.
+    pub fn has_choice(&self) -> bool {
+        self.proxy.is_some() || self.addresses.are_several()
+    }
+
+    /// Leaves a server that has failed or is stale, if its name may lead to another, and says whether it did.
+    pub async fn move_on(&self) -> bool {
+        let Some(peer) = locked(&self.last_peer).take_if(|peer| self.addresses.doubt(*peer)) else { return false };
         let has_other = async {
             let found = tokio::net::lookup_host((self.base.host().unwrap_or_default(), 0)).await;
             found.is_ok_and(|mut found| found.any(|address| address.ip() != peer))
         };
         // Only a proxy knows where the name leads from there.
-        if self.proxy.is_some() || timeout(ANSWER_LIMIT, has_other).await == Ok(true) {
-            *locked(&self.idle) = None;
-        }
+        let leaves = self.proxy.is_some() || timeout(ANSWER_LIMIT, has_other).await == Ok(true);
+        locked(&self.idle).take_if(|_| leaves);
+        leaves
     }
 
     /// Asks for a file of the mirror. The server may take `wait` longer to answer than otherwise.

@@ -32,6 +32,9 @@ const LAST_LOOK: Duration = Duration::from_secs(1);
 const FIRST_RETRY: Duration = Duration::from_millis(100);
 /// Once the mirror has refused a payload this often, a dearer route is tried beside it.
 const REFUSALS: u32 = 3;
+/// A gateway names a release before it has the payloads, so it is given this long to get them.
+const PAYLOAD_PATIENCE: Duration = Duration::from_secs(60);
+const WITHHELD: &str = "the mirror lacks a payload that this device has needed for over a minute";
 const FORGED: &str = "its bytes are not the signed ones";
 /// A server that has ignored a range is asked for another after this long. The pause grows fast, since each try can cost a
 /// whole receive window.
@@ -46,6 +49,15 @@ enum Item {
 enum Work {
     Statement(StatementFile, Traffic),
     Symbols(Box<Order>),
+}
+
+/// What to ask for next, and what cannot be asked for.
+struct Outlook {
+    work: Option<Work>,
+    /// Whether a long payload waits for the budget to refill.
+    awaits_refill: bool,
+    /// Whether the head leaves out a payload that the device needs, and gives nothing that is as urgent.
+    is_withheld: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -80,11 +92,14 @@ struct Fetcher<'a> {
     draw: u32,
     /// Set if the last range that was asked for was answered with all of its file.
     range_retry: Option<Retry>,
+    /// It outlasts a head, so that a mirror gains no time by changing that.
+    withheld_since: Option<Instant>,
 }
 
 pub async fn run(session: &Session) -> Infallible {
     let draw = getrandom::u32().unwrap_or(0);
-    let mut fetcher = Fetcher { session, range_bytes: FIRST_RANGE_BYTES, draw, range_retry: None };
+    let mut fetcher =
+        Fetcher { session, range_bytes: FIRST_RANGE_BYTES, draw, range_retry: None, withheld_since: None };
     let mut heads = session.head.subscribe();
     let _ = heads.changed().await;
     loop {
@@ -126,7 +141,7 @@ async fn overtaken(session: &Session, mut heads: watch::Receiver<Option<Arc<Head
         sleep(3 * RANGE_TIME).await;
         let head = heads.borrow_and_update().clone().expect("only heads are sent");
         let next = |wiring: &mut Wiring| Progress::new(head, wiring.now.uptime).next_work(wiring, FIRST_RANGE_BYTES, 0);
-        let is_urgent = session.ask(next).await.0.is_some_and(|work| work.traffic() == Traffic::Urgent);
+        let is_urgent = session.ask(next).await.work.is_some_and(|work| work.traffic() == Traffic::Urgent);
         if is_urgent && !session.client.tally.is_urgent.load(Ordering::Relaxed) {
             return;
         }
@@ -146,7 +161,11 @@ impl Fetcher<'_> {
     async fn step(&mut self, progress: &mut Arc<Progress>) -> Option<bool> {
         let (session, asked, range_bytes, draw) = (self.session, progress.clone(), self.range_bytes, self.draw);
         let asked_at = Instant::now();
-        let (work, awaits_refill) = session.ask(move |wiring| asked.next_work(wiring, range_bytes, draw)).await;
+        let Outlook { work, awaits_refill, is_withheld } =
+            session.ask(move |wiring| asked.next_work(wiring, range_bytes, draw)).await;
+        self.withheld_since = is_withheld.then(|| self.withheld_since.unwrap_or(asked_at));
+        let is_overdue = self.withheld_since.is_some_and(|since| since.elapsed() > PAYLOAD_PATIENCE);
+        session.note(Topic::Withheld, is_overdue.then(|| WITHHELD.into()));
         session.note(Topic::Budget, awaits_refill.then(|| AWAITS_REFILL.into()));
         let Some(work) = work else {
             // A failed request may have emptied the budget. Its file is then still wanted, and its cause still stands.
@@ -343,8 +362,7 @@ impl Progress {
     }
 
     /// Of what is due, the urgent goes first, then what has failed least, and then statements, since they may change the plan.
-    /// It also says whether a long payload waits for the budget to refill.
-    fn next_work(&self, wiring: &mut Wiring, range_bytes: u64, draw: u32) -> (Option<Work>, bool) {
+    fn next_work(&self, wiring: &mut Wiring, range_bytes: u64, draw: u32) -> Outlook {
         let (now, allowance, second_bytes) = (wiring.now, wiring.allowance(), wiring.spec().rate_bps / 8);
         let (relays_all, node) = (wiring.spec().relays_all, wiring.node_mut());
         let is_paid = |file, traffic| pays_for(allowance, traffic) || self.head.inline(file).is_some();
@@ -376,8 +394,16 @@ impl Progress {
         let is_holding_long = order.is_none() && allowance.ordinary_bytes > 0 && allowance.long_bytes == 0;
         let refilled = MirrorState { allowance: Allowance { long_bytes: 1, ..allowance }, ..mirror };
         let awaits_refill = is_holding_long && node.next_order(now, &refilled).is_some();
+        let left_out = MirrorState { failures: &|id, _| (!given.contains(&id)).then_some(0), ..mirror };
+        let [lacks_urgent, lacks_routine] = node.lacked_bytes(allowance).map(|bytes| bytes > 0);
+        let is_withheld = match order.as_ref().map(|order| order.traffic) {
+            Some(Traffic::Urgent) => false,
+            Some(_) => lacks_urgent && node.next_order(now, &left_out).is_some_and(|it| it.traffic == Traffic::Urgent),
+            None => (lacks_urgent || lacks_routine) && node.next_order(now, &left_out).is_some(),
+        };
         let order =
             order.map(|it| (rank(Item::Payload(it.reader.file().spec.id), it.traffic), Work::Symbols(it.into())));
-        (statement.into_iter().chain(order).min_by_key(|(rank, _)| *rank).map(|(_, work)| work), awaits_refill)
+        let work = statement.into_iter().chain(order).min_by_key(|(rank, _)| *rank).map(|(_, work)| work);
+        Outlook { work, awaits_refill, is_withheld }
     }
 }

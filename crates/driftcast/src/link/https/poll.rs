@@ -37,6 +37,8 @@ const FORMER_TAGS: usize = 8;
 const FIRST_RETRY: Duration = Duration::from_millis(500);
 /// The issuer signs a heartbeat every minute.
 const STALE_MS: i64 = 300_000;
+/// The longest time without a heartbeat if there is another server to go to. With [`STALE_MS`], it keeps the ten minutes.
+const SPOT_CHECK: Duration = Duration::from_secs(240);
 const STALE: &str =
     "its heartbeat is over 5 minutes old: the mirror is stale, the issuer has stopped or this device's clock is fast";
 
@@ -56,6 +58,8 @@ struct Poller<'a> {
     holds: bool,
     heartbeats_at: Option<Instant>,
     have_heartbeats_failed: bool,
+    /// How many turns have gone to heartbeats since the last poll.
+    heartbeat_turns: u32,
     /// The best that the mirror has had of each class, as far as the node has verified it.
     best: BTreeMap<ClassId, (Version, u32)>,
     /// How many more heads may change without progress, and cost nothing. Each release that replaces another earns a burst of
@@ -70,7 +74,7 @@ enum Answer {
     Head,
     Heartbeats,
     Unchanged,
-    /// The poll was given up, since a heartbeat is needed before its end.
+    /// The poll was given up, since a heartbeat or another server is needed before its end.
     Overtaken,
 }
 
@@ -86,6 +90,7 @@ pub async fn run(session: &Session) -> Infallible {
         holds: true,
         heartbeats_at,
         have_heartbeats_failed,
+        heartbeat_turns: 0,
         best,
         earned: 0,
         lacked,
@@ -95,7 +100,10 @@ pub async fn run(session: &Session) -> Infallible {
     loop {
         network.mark_unchanged();
         session.note(Topic::Roots, session.client.renew_roots().err().map(|error| format!("{error:#}")));
-        session.judge_server().await;
+        if session.judge_server().await && session.has_problem(Topic::Heartbeats) {
+            // The next server is judged by its own.
+            poller.heartbeats_at = None;
+        }
         // After a failure the poll is not held, so that status soon shows whether the mirror is back.
         let Err(error) = poller.turn(retry.is_none()).await else {
             retry = None;
@@ -116,25 +124,27 @@ impl Poller<'_> {
     /// One poll, and the pause after it.
     async fn turn(&mut self, may_wait: bool) -> Result<()> {
         let (session, source) = (self.session, &self.session.source);
-        let overdue_at = Instant::now() + OVERDUE;
+        // Only the head tells of a revocation, so a poll that gave its turn to heartbeats does not wait for another.
+        let overdue_at = Instant::now() + if self.heartbeat_turns > 0 { Duration::ZERO } else { OVERDUE };
         let is_paid = move |wiring: &mut Wiring| may_poll(wiring, Instant::now() >= overdue_at, !may_wait);
         while !session.ask(is_paid).await {
             sleep(CACHED).await;
         }
         let awaits = session.ask(|wiring| is_heartbeat_awaited(wiring)).await;
         let confirm = if awaits || self.have_heartbeats_failed { source.hurried_confirm() } else { source.confirm };
+        let confirm = if session.client.has_choice() { confirm.min(SPOT_CHECK) } else { confirm };
         // An unanswered poll lasts as long as it asked to be held, so a server that has held none is asked for little.
         let wait = source.wait.min(if self.holds { confirm } else { confirm.min(HELD) });
-        if may_wait && self.tag.is_some() {
-            // Now, if the next chance would come too late.
-            let next_chance = if self.holds { wait } else { source.poll };
-            let is_due =
-                |at: Instant| at.elapsed() + next_chance > confirm && at.elapsed() > confirm.min(source.poll) / 2;
+        let may_put_off_poll = self.heartbeat_turns <= u32::from(self.heartbeats_at.is_none());
+        if may_wait && self.tag.is_some() && may_put_off_poll {
+            let is_due = |at: Instant| is_heartbeat_due(at.elapsed(), confirm, source.poll, self.holds.then_some(wait));
             if self.heartbeats_at.is_none_or(is_due) && (awaits || session.allowance().await.ordinary_bytes > 0) {
+                self.heartbeat_turns += 1;
                 self.fetch_heartbeats().await;
                 return Ok(());
             }
         }
+        self.heartbeat_turns = 0;
         let (began, wait) = (Instant::now(), Some(wait).filter(|_| may_wait && self.tag.is_some()));
         let round = self.round.clone();
         let answer = self.poll(wait).await.context("cannot get its head");
@@ -240,7 +250,7 @@ impl Poller<'_> {
         let lacked = self.session.ask(move |wiring| wiring.node().lacked_by(&*head?)).await;
         let lasting = std::mem::replace(&mut self.lacked, lacked).filter(|last| self.lacked.as_ref() == Some(last));
         // A server may give two heads the same ETag.
-        self.etag.take_if(|_| lasting.is_some());
+        self.etag.take_if(|_| lasting.is_some() || self.session.has_problem(Topic::Withheld));
         self.session
             .note(Topic::Behind, lasting.map(|it| format!("the mirror is stale or has gone back: it lacks {it}")));
     }
@@ -268,16 +278,24 @@ impl Poller<'_> {
     }
 }
 
+/// Whether the next chance could come too late. Where polls are not `held`, that allows for jitter and for the requests.
+fn is_heartbeat_due(elapsed: Duration, confirm: Duration, poll: Duration, held: Option<Duration>) -> bool {
+    elapsed + held.unwrap_or(poll * 3 / 2) > confirm && elapsed > confirm.min(poll) / 2
+}
+
 /// Whether the node needs a fresh heartbeat, or a peer does and the budget can spare it.
 fn is_heartbeat_awaited(wiring: &Wiring) -> bool {
     let node = wiring.node();
     node.awaits_heartbeat() || (wiring.allowance().ordinary_bytes > 0 && node.peer_awaits_heartbeat(wiring.now))
 }
 
-/// Ends once a heartbeat is awaited, but no sooner than a hurried poll would, so that no peer can make polls more frequent.
+/// Ends once a heartbeat is awaited or it is time to try another server, but no sooner than a hurried poll would, so that no
+/// peer can make polls more frequent.
 async fn overtaken(session: &Session) {
     sleep(session.source.hurried_confirm()).await;
-    while !session.ask(|wiring| is_heartbeat_awaited(wiring)).await {
+    let should_leave =
+        || session.needs_other_head() && session.client.has_choice() && session.client.addresses.may_move();
+    while !should_leave() && !session.ask(|wiring| is_heartbeat_awaited(wiring)).await {
         sleep(CACHED).await;
     }
 }
@@ -317,5 +335,17 @@ fn in_words(error: FormatError) -> anyhow::Error {
     match error {
         FormatError::Foreign => anyhow!("{error}. The address may be wrong, or a login page may be in the way"),
         other => other.into(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_longest_pause_between_polls_does_not_put_a_heartbeat_off_beyond_confirm() {
+        let [confirm, poll, longest_pause] = [900, 60, 75].map(Duration::from_secs);
+        let due_at = (0..).map(Duration::from_secs).find(|at| is_heartbeat_due(*at, confirm, poll, None)).unwrap();
+        assert!((confirm - poll..=confirm).contains(&(due_at + longest_pause)));
     }
 }

@@ -35,6 +35,7 @@ pub enum Topic {
     Behind,
     Heartbeats,
     Fetch,
+    Withheld,
     Ranges,
     Budget,
 }
@@ -78,13 +79,22 @@ impl Session {
         self.ask(|wiring| wiring.allowance()).await
     }
 
-    /// Looks for another server while this one fails or is stale.
-    pub async fn judge_server(&self) {
-        let has = |topic| locked(&self.health).problems.contains_key(&topic);
-        match [Topic::Head, Topic::Behind, Topic::Heartbeats, Topic::Fetch].into_iter().any(has) {
-            true => self.client.move_on().await,
-            false => self.client.addresses.settle(),
+    pub fn has_problem(&self, topic: Topic) -> bool {
+        locked(&self.health).problems.contains_key(&topic)
+    }
+
+    /// Looks for another server while this one fails or is stale, and says whether it has left this one.
+    pub async fn judge_server(&self) -> bool {
+        if self.needs_other_head() || self.has_problem(Topic::Head) || self.has_problem(Topic::Fetch) {
+            return self.client.move_on().await;
         }
+        self.client.addresses.settle();
+        false
+    }
+
+    /// Whether the server answers, but does not offer what it should. Only a poll of another can then help.
+    pub fn needs_other_head(&self) -> bool {
+        [Topic::Behind, Topic::Heartbeats, Topic::Withheld].into_iter().any(|topic| self.has_problem(topic))
     }
 
     /// Sets or clears a problem.
