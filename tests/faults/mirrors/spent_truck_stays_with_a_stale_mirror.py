@@ -19,7 +19,7 @@ def gateway(n):
 name_gateways("127.0.0.1", "127.0.0.2")
 fleet(), publish("list", b"allow"), issuer("udp://127.0.0.1:7400")
 doomed, _ = gateway(1), gateway(2)
-device("truck", "http://gateways.test:8080" + ("" if CONTROL else "?budget=500kB"))
+device("truck", "http://gateways.test:8080?poll=2s" + ("" if CONTROL else "&budget=500kB"))
 need(until(lambda: has("truck", "list", b"allow"), 90), "the first version did not come")
 for _ in range(8):
     publish("maps", os.urandom(60_000)), time.sleep(3)
