@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, Read};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use driftcast_core::node::{Carriage, ClassState, ClassStatus, ImportReport, RolloutState, Status};
@@ -13,7 +13,7 @@ use driftcast_core::parcel::OpenParcel;
 use driftcast_core::statement::{Kind, Release, ReleaseBody};
 use driftcast_core::storage::Recovered;
 use driftcast_core::{ClassName, Version};
-use driftcast_store::{Paths, RealDisk, Store, inspect, settle};
+use driftcast_store::{Paths, RealDisk, Store, StoreError, inspect, settle};
 
 use super::owner::{MakesFloor, as_owner};
 use super::place::{has_entries, has_floor, last_config};
@@ -26,6 +26,8 @@ use crate::daemon::{Clock, memory_limit_bytes, settings, start_node};
 use crate::services::checks::{CheckArgs, Checker};
 
 pub const PATIENCE: Duration = Duration::from_secs(300);
+/// A daemon that is starting or stopping has the store's lock, and does not answer. An import waits this long for that to end.
+const START_LIMIT: Duration = Duration::from_secs(5);
 /// A parcel from a pipe is copied to a temporary file, since it is read twice. This is four times the default cap.
 const MAX_PIPED_BYTES: u64 = 1_000_000_000;
 
@@ -140,7 +142,7 @@ fn take_all(
                 ClassState::Fetching | ClassState::Recovering | ClassState::NoRoom | ClassState::Disputed
             ) && brought.get(*name).is_some_and(is_behind)
     };
-    let (report, mut status) = take_in(place, terms, file, parcel.clone())?;
+    let (report, mut status) = take_in(place, terms, file, parcel)?;
     let mut wanted_before = usize::MAX;
     loop {
         let wanted = status.classes.iter().filter(is_wanted).count();
@@ -150,12 +152,26 @@ fn take_all(
         wanted_before = wanted;
         // The daemon of an earlier release does not know this request.
         let _ = control::call(&place.data, Request::ScrubAndWait, PATIENCE);
-        status = take_in(place, terms, file, parcel.clone())?.1;
+        status = take_in(place, terms, file, parcel)?.1;
     }
 }
 
 /// Offers the parcel once. Returns the node's status when it has done all that it can.
-fn take_in(place: &Place, terms: Option<&Terms>, file: &File, parcel: OpenParcel) -> Result<(ImportReport, Status)> {
+fn take_in(place: &Place, terms: Option<&Terms>, file: &File, parcel: &OpenParcel) -> Result<(ImportReport, Status)> {
+    let began = Instant::now();
+    loop {
+        match offer(place, terms, file, parcel.clone()) {
+            Err(error)
+                if matches!(error.downcast_ref(), Some(StoreError::InUse { .. })) && began.elapsed() < START_LIMIT =>
+            {
+                std::thread::sleep(START_LIMIT / 50);
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+fn offer(place: &Place, terms: Option<&Terms>, file: &File, parcel: OpenParcel) -> Result<(ImportReport, Status)> {
     probe(place)?;
     if let Some(terms) = terms.filter(|_| control::is_listening(&place.data)) {
         terms.require_of_daemon(place)?;
