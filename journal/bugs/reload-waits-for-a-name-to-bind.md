@@ -8,4 +8,3 @@ Script: `reload_waits_for_a_name_to_bind`.
 - **Fix.** The reloading thread looks up the names of new links first. A link keeps its answer, so that a failed reload opens it again without a lookup.
 - **Test.** The script.
 - **Cost.** None.
-- **Left.** The node's thread still reads a new link's budget and guests from the disk.

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::LazyLock;
 
-use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
+use clap::{ArgMatches, CommandFactory, FromArgMatches, Parser, Subcommand};
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::filter::filter_fn;
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
@@ -61,10 +61,17 @@ enum Command {
     },
 }
 
+fn is_daemon(matches: &ArgMatches) -> bool {
+    matches.subcommand().and_then(|(_, group)| group.subcommand_name()) == Some("run")
+}
+
 /// Runs the command that the process's arguments name.
 pub fn main() -> anyhow::Result<ExitCode> {
     LazyLock::force(&process::BEGAN);
     let args: Vec<_> = std::env::args_os().collect();
+    if config::lenient(Cli::command()).try_get_matches_from(&args).is_ok_and(|typed| is_daemon(&typed)) {
+        process::Hangups::keep_early()?;
+    }
     let matches = config::apply(Cli::command(), &args)?.try_get_matches_from(args).unwrap_or_else(|error| {
         let shown = printable(&without_secrets(&error.to_string()));
         if shown == error.to_string() {
@@ -74,7 +81,7 @@ pub fn main() -> anyhow::Result<ExitCode> {
         std::process::exit(error.exit_code())
     });
     let cli = Cli::from_arg_matches(&matches)?;
-    let is_daemon = matches.subcommand().and_then(|(_, group)| group.subcommand_name()) == Some("run");
+    let is_daemon = is_daemon(&matches);
     if is_daemon && std::process::id() == 1 {
         return process::act_as_init();
     }

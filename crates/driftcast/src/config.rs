@@ -80,7 +80,7 @@ fn read_for<'a>(
 }
 
 /// The same grammar, with nothing required and no value checked.
-fn lenient(command: Command) -> Command {
+pub fn lenient(command: Command) -> Command {
     command
         .arg_required_else_help(false)
         .mut_args(|arg| match arg.get_action().takes_values() {

@@ -6,6 +6,7 @@ use std::backtrace::{Backtrace, BacktraceStatus};
 use std::io;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, ExitCode};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock};
 use std::thread;
 use std::time::Duration;
@@ -18,6 +19,7 @@ use signal_hook::iterator::Signals;
 use tracing_appender::non_blocking::{NonBlocking, NonBlockingBuilder, WorkerGuard};
 
 use crate::daemon::{self, Handle, tune_allocator};
+use crate::host::sys;
 
 /// When the command began. A publication replaces only what was committed before that.
 pub static BEGAN: LazyLock<Moment> = LazyLock::new(Moment::now);
@@ -58,9 +60,20 @@ impl StopSignals {
 /// The signal that has a daemon read its settings again. Any number that come during a start or a reload count as one.
 pub struct Hangups(Signals);
 
+static HAS_HUNG_UP: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
+
 impl Hangups {
+    /// Keeps the signal for [`Self::claim`], where it would end the process. Call it before any settings are read.
+    pub fn keep_early() -> io::Result<()> {
+        signal_hook::flag::register(SIGHUP, HAS_HUNG_UP.clone()).map(drop)
+    }
+
     pub fn claim() -> io::Result<Self> {
-        Signals::new([SIGHUP]).map(Self)
+        let signals = Signals::new([SIGHUP])?;
+        if HAS_HUNG_UP.load(Ordering::SeqCst) {
+            signal_hook::low_level::raise(SIGHUP)?;
+        }
+        Ok(Self(signals))
     }
 
     /// Calls `reload` on another thread at each signal, for as long as `run` takes.
@@ -111,6 +124,7 @@ pub fn act_as_init() -> Result<ExitCode> {
     let mut args = std::env::args_os();
     let mut command = Command::new(std::env::current_exe()?);
     command.arg0(args.next().unwrap_or_default()).args(args).env_remove("WATCHDOG_PID");
+    sys::start_ignoring_hangups(&mut command);
     let daemon = Pid::from_child(&command.spawn().context("cannot start the daemon under PID 1")?);
     loop {
         for signal in signals.wait().filter(|signal| *signal != SIGCHLD).filter_map(Signal::from_named_raw) {

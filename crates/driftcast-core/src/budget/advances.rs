@@ -18,6 +18,8 @@ pub struct Advances {
     pub lacked_bytes: f64,
     /// The advances that unused refill has yet to make up for.
     pub owed_bytes: f64,
+    /// Whether the last run crashed, and nothing has yet been done about what that forfeited.
+    pub follows_crash: bool,
     /// See [`Node::own_routine_versions`]. It shows a change that came too fast to be seen lacking.
     routine_versions: Option<u64>,
 }
@@ -43,6 +45,14 @@ impl Meter {
         // A long revocation would take each advance first, even if they could not finish it.
         if (has_changed || lacked_bytes > 0) && node.own_needs(true).all(|bytes| bytes <= small_bytes) {
             self.advance_to_changes(lacked_bytes as f64);
+        }
+        // A link that holds back is told of no routine change, and so would never make an advance for one.
+        let lacks_long = || node.own_needs(true).chain(node.own_needs(false)).any(|bytes| bytes > small_bytes);
+        if self.advances.follows_crash && !node.is_busy() {
+            self.advances.follows_crash = false;
+            if self.is_holding_back && !lacks_long() {
+                self.fill(GENERAL, self.resume_bytes() + self.frame_bytes - self.levels[GENERAL]);
+            }
         }
     }
 

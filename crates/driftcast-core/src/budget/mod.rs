@@ -195,6 +195,7 @@ impl Meter {
             saved_to_bytes: [0.0; 4],
         };
         meter.advances.owed_bytes = (saved.owed_bytes as f64).min(day);
+        meter.advances.follows_crash = saved.is_ahead;
         meter.fit(frame_bytes);
         meter.move_debts();
         meter.advance(now);
@@ -476,7 +477,7 @@ impl Meter {
             return None;
         }
         self.unsaved_bytes = 0.0;
-        let mut saved = Saved { hours: Some(self.history.to_save(ahead as u64)), ..self.save() };
+        let mut saved = Saved { hours: Some(self.history.to_save(ahead as u64)), is_ahead: true, ..self.save() };
         saved.deficits[GENERAL] += ahead as i64;
         // A debt in the general bucket stops neither of these.
         for (bucket, opened_bytes) in [(UPKEEP, 0.0), (RESERVE, self.share.bytes as f64 - self.withheld_bytes())] {
@@ -507,11 +508,16 @@ impl Meter {
             boot_id: self.boot_id,
             overrun_bytes: self.overrun_bytes.ceil() as u64,
             owed_bytes: self.advances.owed_bytes.ceil() as u64,
+            is_ahead: false,
         }
     }
 
     fn depth(&self, bucket: usize) -> f64 {
         DEPTHS[bucket] * self.bytes_per_day
+    }
+
+    fn resume_bytes(&self) -> f64 {
+        RESUME_BYTES.min(self.depth(GENERAL) / 4.0)
     }
 
     fn room(&self, bucket: usize) -> f64 {
@@ -562,7 +568,7 @@ impl Meter {
         self.locked_bytes = self.locked_bytes.map(|bytes| (bytes + added_bytes).min(locked_depth));
         self.trickle_bytes = (self.trickle_bytes + income * TRICKLE.0).min(TRICKLE.1);
         self.probed_bytes = (self.probed_bytes - PROBE_SHARES.0 * self.bytes_per_day * elapsed_us / DAY_US).max(0.0);
-        let resume_bytes = RESUME_BYTES.min(self.depth(GENERAL) / 4.0);
+        let resume_bytes = self.resume_bytes();
         self.is_holding_back &= self.levels[GENERAL] < resume_bytes;
         // Long payloads are also sure of a part of the refill, or short messages could starve them.
         let sure_bytes = (self.long_bytes + income * LONG_REFILL_SHARE).min(resume_bytes);

@@ -3,6 +3,8 @@
 #![allow(unsafe_code)]
 
 use std::os::fd::{AsRawFd, BorrowedFd};
+use std::os::unix::process::CommandExt;
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 /// Whether the allocator is ours to steer. It is not in a program that embeds the daemon.
@@ -32,6 +34,17 @@ pub fn wall_clock_is_synchronised() -> bool {
 
 fn is_synchronised(timex: &libc::timex) -> bool {
     timex.maxerror < UNKNOWN_ERROR_US
+}
+
+/// Has the program ignore SIGHUP until it sets a handler of its own.
+pub fn start_ignoring_hangups(command: &mut Command) {
+    // SAFETY: `signal` may be called between `fork` and `exec`, and `SIG_IGN` runs no code.
+    unsafe {
+        command.pre_exec(|| {
+            libc::signal(libc::SIGHUP, libc::SIG_IGN);
+            Ok(())
+        })
+    };
 }
 
 /// Whether the interface has yet to send some of what a datagram socket was given. Sockets call this request `SIOCOUTQ`.

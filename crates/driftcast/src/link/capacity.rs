@@ -69,7 +69,12 @@ impl Capacity {
 
     /// How many guests each link may hold for the next second, given how many each `held` last.
     pub fn share(self, held: &[Headcount]) -> impl Iterator<Item = Headcount> + use<> {
-        let links = share(self.links, &Vec::from_iter(held.iter().map(|it| it.links)));
+        let linked = Vec::from_iter(held.iter().map(|it| it.links));
+        let mut links = share(self.links, &linked);
+        // Room that others may never grow into is no reason to evict a guest.
+        if linked.iter().sum::<usize>() <= self.links {
+            links.iter_mut().zip(linked).for_each(|(share, held)| *share = held.max(*share));
+        }
         let rows = share(self.rows, &Vec::from_iter(held.iter().map(|it| it.rows)));
         links.into_iter().zip(rows).map(|(links, rows)| Headcount { links, rows })
     }
@@ -106,6 +111,16 @@ mod tests {
         assert!(alone[0] > 1_050_000);
         assert_eq!(settle(alone, [usize::MAX, 300_000, 5])[1..], [300_000, 5]);
         assert_eq!(share(190, &[7]), [190]);
+    }
+
+    #[test]
+    fn a_link_gives_way_only_once_the_node_has_too_many_guests() {
+        let share_of_first = |first, second| {
+            let held = [first, second, 0, 0, 0, 0, 0, 0].map(|links| Headcount { links, rows: links });
+            Capacity::within(32_000_000).share(&held).next().unwrap().links
+        };
+        (0..=190).for_each(|held| assert!(share_of_first(held, 0) >= held, "{held}"));
+        assert!(share_of_first(190, 2) <= 188);
     }
 
     #[test]

@@ -24,6 +24,7 @@ const REPLY: u8 = 0xF4;
 const PUSH: u8 = 0xF5;
 const ACK: u8 = 0xF6;
 const GAPS: u8 = 0xF7;
+const USUAL_ECHO: u8 = 0xF8;
 /// After a reply, this asks for gaps. A node takes it for padding.
 const ASKS: u8 = 0;
 /// After that, this goes before a word that is offered. A node takes both for a part of a later format.
@@ -39,6 +40,9 @@ const AGE_UNIT_US: u64 = 16_000_000;
 const GRACE_US: u64 = 250_000_000;
 /// The pause of a guest that has announced none.
 pub(super) const USUAL_PAUSE_US: u64 = 50_000_000;
+/// The frame size and the rate of a two-way link whose options name neither.
+pub(super) const USUAL_MTU: usize = 1_400;
+pub(super) const USUAL_RATE_BPS: u64 = 10_000_000_000;
 /// Both ends count each frame with IPv4's headers, since an address translator may change the real ones.
 pub(super) const HEADER_BYTES: usize = 28;
 
@@ -67,6 +71,8 @@ pub enum Control {
     Echo(Cookie),
     /// The same from an end that already has a word for this wire, and keeps it.
     SealedEcho(Cookie, Word),
+    /// A sealed echo from an end that has the usual frame size and rate, and so need not be called to state them.
+    UsualEcho(Cookie, Word),
     /// Draws a report from a peer that knows us, and a challenge from one that does not.
     Poll { id: u32, padded_to: usize },
     /// The answer to a poll. The count of bytes wraps.
@@ -114,8 +120,10 @@ impl Control {
         let received_bytes = u32::from_be_bytes([e, f, g, h]);
         match (kind, rest) {
             (CHALLENGE, []) => Some(Self::Challenge(cookie)),
-            (ECHO, []) => Some(Self::Echo(cookie)),
+            // A seal has been taken off the second.
+            (ECHO | USUAL_ECHO, []) => Some(Self::Echo(cookie)),
             (ECHO, &[i, j, k, l]) => Some(Self::SealedEcho(cookie, [i, j, k, l])),
+            (USUAL_ECHO, &[i, j, k, l]) => Some(Self::UsualEcho(cookie, [i, j, k, l])),
             (POLL, _) if e & !IS_QUIET == 0 || !may_end_keepalive(rest, e & IS_QUIET != 0) => {
                 Some(Self::Poll { id, padded_to: frame.len() })
             }
@@ -157,6 +165,7 @@ impl Control {
             Self::Challenge(cookie) => put(&[&[CHALLENGE], &cookie]),
             Self::Echo(cookie) => put(&[&[ECHO], &cookie]),
             Self::SealedEcho(cookie, word) => put(&[&[ECHO], &cookie, &word]),
+            Self::UsualEcho(cookie, word) => put(&[&[USUAL_ECHO], &cookie, &word]),
             Self::Poll { id, padded_to } => {
                 put(&[&[POLL], &id.to_be_bytes(), &[0; 4], &vec![0; padded_to.saturating_sub(FRAME_BYTES)]]);
             }

@@ -87,6 +87,8 @@ pub enum Verdict {
     Admit {
         round_trip_us: u64,
         word: Option<Word>,
+        /// See [`Control::UsualEcho`].
+        is_usual: bool,
     },
     Challenge(Control),
     /// The frame counts as dropped.
@@ -112,13 +114,14 @@ impl Door {
     }
 
     pub fn judge(&mut self, limits: &Limits, cookies: &Cookies, from: SocketAddr, frame: &[u8]) -> Verdict {
-        let admit = |cookie, word| {
+        let admit = |cookie, word, is_usual| {
             let age_us = cookies.age_us(limits.now, from, &cookie);
-            age_us.map_or(Verdict::Refuse, |round_trip_us| Verdict::Admit { round_trip_us, word })
+            age_us.map_or(Verdict::Refuse, |round_trip_us| Verdict::Admit { round_trip_us, word, is_usual })
         };
         match Control::parse(frame) {
-            Some(Control::Echo(cookie)) => admit(cookie, None),
-            Some(Control::SealedEcho(cookie, word)) => admit(cookie, Some(word)),
+            Some(Control::Echo(cookie)) => admit(cookie, None, false),
+            Some(Control::SealedEcho(cookie, word)) => admit(cookie, Some(word), false),
+            Some(Control::UsualEcho(cookie, word)) => admit(cookie, Some(word), true),
             // Never answered, or two daemons could be set to challenge each other for ever.
             Some(Control::Challenge(_)) => Verdict::Refuse,
             _ if frame.len() >= control::FRAME_BYTES && self.may_challenge(limits, from) => {

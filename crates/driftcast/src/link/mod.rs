@@ -54,7 +54,7 @@ use crate::host::Waker;
 const SEND_BATCH_FRAMES: usize = 64;
 /// A burst counts as this many of them, since each draws a report that must be received.
 const BURST_WEIGHT: usize = 4;
-/// The longest that the node's thread waits for a link's file to be written. A stalled disk must not stop the relaying.
+/// The longest that the node's thread waits for a link's file. A stalled disk must not stop the relaying.
 const DISK_PATIENCE: Duration = Duration::from_secs(2);
 /// Stands between the problems of one link.
 const PROBLEM_SEPARATOR: &str = "; ";
@@ -207,11 +207,15 @@ impl Link {
     /// Fails on what waiting will not cure, such as a port in use. An absent interface, address
     /// or serial port is no failure: the link comes up when it does.
     pub fn new(spec: LinkSpec, data: &Path, waker: &Waker, now: Now) -> Result<Self> {
-        Self::open(Resolved::look_up(spec), data, waker, now)
+        Self::open_within(Duration::MAX, Resolved::look_up(spec), data, waker, now)
     }
 
-    /// [`Self::new`] without the wait for a name server.
+    /// [`Self::new`] for a node that runs. It waits for no name server, and only briefly for the disk.
     pub(crate) fn open(resolved: Resolved, data: &Path, waker: &Waker, now: Now) -> Result<Self> {
+        Self::open_within(DISK_PATIENCE, resolved, data, waker, now)
+    }
+
+    fn open_within(patience: Duration, resolved: Resolved, data: &Path, waker: &Waker, now: Now) -> Result<Self> {
         let spec = &resolved.spec;
         let transport: Result<Box<dyn Transport>> = match &spec.medium {
             Medium::Udp { bind, peers } => {
@@ -229,7 +233,7 @@ impl Link {
             Medium::Program { socket } => program::Programs::new(socket).map(|programs| Box::new(programs) as _),
         };
         let transport = transport.with_context(|| format!("cannot open link {spec}"))?;
-        let accounts = Accounts::new(spec.clone(), data, now)?;
+        let accounts = Accounts::new(spec.clone(), data, patience, now)?;
         Ok(Self { resolved, transport, accounts, burst: Burst::default(), is_behind: false })
     }
 
@@ -346,6 +350,16 @@ pub fn refresh(links: &mut [Link], node: &mut Node, now: Now) {
 fn append_padded(out: &mut Vec<u8>, frame: &[u8], len: usize) {
     out.resize(out.len() + len.saturating_sub(frame.len()), 0);
     out.extend_from_slice(frame);
+}
+
+/// What `work` returns, unless the disk holds it up for longer than `patience`. It then finishes on a thread of its own.
+fn within<T: Send + 'static>(patience: Duration, work: impl FnOnce() -> T + Send + 'static) -> Option<T> {
+    if patience == Duration::MAX {
+        return Some(work());
+    }
+    let (done, outcome) = std::sync::mpsc::channel();
+    crate::host::thread("link-file").spawn(move || _ = done.send(work())).ok()?;
+    outcome.recv_timeout(patience).ok()
 }
 
 /// Fails with all of a link's problems, if it has any.

@@ -9,6 +9,7 @@ use driftcast_core::wire::{self, Part, SEAL_BYTES};
 use serde::{Deserialize, Serialize};
 
 use super::control::{Control, PUSH_BYTES};
+use super::cookie::Cookie;
 
 /// The top four bits of the id of a poll whose sender knows seals. An earlier release's have them one time in 16.
 const MARK: u32 = 0xA;
@@ -93,10 +94,23 @@ impl Seal {
     /// What must follow a frame to the peer. A keepalive and its reply need nothing but their id.
     pub(super) fn trailer(&self, frame: &[u8]) -> &[u8] {
         let (Self::Taken(word) | Self::Agreed(word)) = self else { return &[] };
-        if is_data(frame) || matches!(Control::parse(frame), Some(Control::Keepalive { .. } | Control::Reply { .. })) {
+        if is_data(frame)
+            || matches!(
+                Control::parse(frame),
+                Some(Control::Keepalive { .. } | Control::Reply { .. } | Control::UsualEcho(..))
+            )
+        {
             &[]
         } else {
             word
+        }
+    }
+
+    /// The answer to a challenge, from an end whose limits may be the usual ones. It still needs its trailer.
+    pub(super) fn echo(&self, cookie: Cookie, is_usual: bool) -> Control {
+        match *self {
+            Self::Taken(word) | Self::Agreed(word) if is_usual => Control::UsualEcho(cookie, word),
+            _ => Control::Echo(cookie),
         }
     }
 
@@ -145,7 +159,13 @@ fn unsealed(datagram: &[u8], word: Word) -> Option<&[u8]> {
 pub(super) fn is_knock(datagram: &[u8]) -> bool {
     matches!(
         Control::parse(datagram),
-        Some(Control::Poll { .. } | Control::Keepalive { .. } | Control::Echo(_) | Control::SealedEcho(..))
+        Some(
+            Control::Poll { .. }
+                | Control::Keepalive { .. }
+                | Control::Echo(_)
+                | Control::SealedEcho(..)
+                | Control::UsualEcho(..)
+        )
     )
 }
 

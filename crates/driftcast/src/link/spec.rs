@@ -177,7 +177,7 @@ fn parse(text: &str) -> Result<LinkSpec> {
     let (medium, default_rate_bps, default_mtu) = match name.split_once("://") {
         // Nothing comes back from a beam, so nothing but its rate can slow it.
         Some(("udp", bind)) if direction == Direction::Send => (udp(bind, &mut options)?, 10_000_000, 1_400),
-        Some(("udp", bind)) => (udp(bind, &mut options)?, 10_000_000_000, 1_400),
+        Some(("udp", bind)) => (udp(bind, &mut options)?, super::control::USUAL_RATE_BPS, super::control::USUAL_MTU),
         Some(("multicast", group)) => (multicast(group, &mut options)?, 3_000_000, 1_400),
         Some(("serial", port)) if !port.is_empty() => {
             let baud = options.number("baud", 300..=12_000_000)?.unwrap_or(9_600);

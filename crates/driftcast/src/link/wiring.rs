@@ -32,6 +32,8 @@ pub struct Accounts {
     turns: Turns,
     pacer: Pacer,
     budget: Option<Budget>,
+    /// How long to wait for one of the link's files to be read.
+    patience: Duration,
     /// Which kinds of traffic the budget [`allowed`] when the outlets were last told. A change makes them all stale.
     allowed: [bool; 5],
     /// What was last logged of each outlet.
@@ -52,7 +54,7 @@ pub struct Wiring<'a> {
 }
 
 impl Accounts {
-    pub fn new(mut spec: LinkSpec, data: &FilePath, now: Now) -> Result<Self> {
+    pub fn new(mut spec: LinkSpec, data: &FilePath, patience: Duration, now: Now) -> Result<Self> {
         spec.mtu = budget::largest_frame(&spec);
         Ok(Self {
             opened: BTreeSet::new(),
@@ -60,7 +62,8 @@ impl Accounts {
             stale: BTreeSet::new(),
             turns: Turns::default(),
             pacer: Pacer::default(),
-            budget: Budget::open(data, &spec, now)?,
+            budget: Budget::open(data, &spec, patience, now)?,
+            patience,
             allowed: allowed(Allowance::UNLIMITED),
             silences: BTreeMap::new(),
             spot_check_us: None,
@@ -142,6 +145,10 @@ impl Accounts {
 impl Wiring<'_> {
     pub fn spec(&self) -> &LinkSpec {
         &self.accounts.spec
+    }
+
+    pub fn patience(&self) -> Duration {
+        self.accounts.patience
     }
 
     pub fn node_mut(&mut self) -> &mut Node {

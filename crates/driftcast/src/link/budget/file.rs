@@ -133,6 +133,7 @@ mod tests {
             owed_bytes: 0,
             overrun_bytes: 0,
             boot_id: None,
+            is_ahead: false,
             wall_ms: Some(1_800_000_000_000),
             behind_ms: None,
             deficits: [bytes, 1, 2, 3],

@@ -20,7 +20,7 @@ use tracing::warn;
 pub use self::file::keep_spares;
 pub use self::queue::ASK_GAP_US;
 use self::queue::ProbeQueue;
-use super::{DISK_PATIENCE, LinkSpec};
+use super::{DISK_PATIENCE, LinkSpec, within};
 use crate::host::clock::this_boot;
 
 /// IPv6 and UDP headers: the most that a medium of the daemon's own adds to a frame, escapes aside.
@@ -57,10 +57,12 @@ pub fn check_format(data: &Path, link: &str) -> Result<()> {
 
 impl Budget {
     /// `None` for a link that has no budget. Fails on a file of a newer format, and writes nothing yet.
-    pub fn open(data: &Path, spec: &LinkSpec, now: Now) -> Result<Option<Self>> {
+    pub fn open(data: &Path, spec: &LinkSpec, patience: Duration, now: Now) -> Result<Option<Self>> {
         let Some(bytes_per_day) = spec.budget_bytes_per_day else { return Ok(None) };
         let (link, path) = (spec.to_string(), file::path(data, &spec.to_string()));
-        let saved = file::read(&path, bytes_per_day)?.unwrap_or_else(|| {
+        let file = path.clone();
+        let saved = within(patience, move || file::read(&file, bytes_per_day)).transpose()?.flatten();
+        let saved = saved.unwrap_or_else(|| {
             warn!("link {link}: its budget counts as spent, since {} is damaged or cannot be read", path.display());
             Saved::unknown(bytes_per_day)
         });
@@ -179,7 +181,8 @@ mod tests {
             let path = file::path(data.path(), &spec.to_string());
             keep_spares(data.path());
             if is_readable { std::fs::write(path, "{") } else { std::fs::create_dir(path) }.unwrap();
-            let left = Budget::open(data.path(), &spec, Now::default()).unwrap().unwrap().meter.allowance();
+            let left =
+                Budget::open(data.path(), &spec, Duration::MAX, Now::default()).unwrap().unwrap().meter.allowance();
             assert_eq!((left.ordinary_bytes, left.urgent_bytes), (0, 35_000));
         }
     }
@@ -187,7 +190,7 @@ mod tests {
     #[test]
     fn spending_that_could_not_be_saved_is_reported_and_saved_once_the_disk_allows() {
         let (data, spec) = (tempfile::tempdir().unwrap(), "udp://127.0.0.1:1?budget=1MB".parse().unwrap());
-        let open = || Budget::open(data.path(), &spec, Now::default()).unwrap().unwrap();
+        let open = || Budget::open(data.path(), &spec, Duration::MAX, Now::default()).unwrap().unwrap();
         std::fs::write(data.path().join("budgets"), "").unwrap();
         let mut budget = open();
         assert!(budget.meter.send(3_000, Traffic::Ordinary));

@@ -80,8 +80,11 @@ impl Desk {
             }
             let rate_bps = if self.is_pressed { self.rate_bps.min(PRESSED_RATE_BPS) } else { self.rate_bps };
             match door.judge(&Limits::of_rate(self.now, rate_bps), &bulletin.cookies, from.0, frame) {
-                Verdict::Admit { round_trip_us, word } => {
+                Verdict::Admit { round_trip_us, word, is_usual } => {
                     let has_evicted = admit(&mut shard, key, bulletin, self.now, round_trip_us, word);
+                    if let Some(row) = shard.get(key).filter(|_| is_usual) {
+                        row.habits.assume_usual_limits();
+                    }
                     self.counts.evicted_peers += u64::from(has_evicted);
                 }
                 Verdict::Challenge(challenge) => outbox.write(from, |out| challenge.write(out)),

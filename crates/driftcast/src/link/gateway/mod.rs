@@ -95,7 +95,7 @@ impl Gateway {
         let shared = shared_for(wiring, cookies);
         let now = wiring.now.uptime;
         let saver = (!wiring.node().is_issuers()).then(|| Saver::new(data, wiring.spec().label()));
-        let told = saver.as_ref().and_then(|saver| saver.load(&shared, now));
+        let told = saver.as_ref().and_then(|saver| saver.load(&shared, wiring.patience(), now));
         let mut editor = Editor::new(told.unwrap_or_else(|| wiring.node().told()), &shared);
         editor.edit(wiring.node_mut(), now, &shared);
         Self {

@@ -21,7 +21,7 @@ pub(in crate::link) struct Register {
 impl Register {
     pub fn load(wiring: &Wiring, cookies: Cookies, data: &Path) -> Self {
         let (shared, saver) = (super::shared_for(wiring, cookies), Saver::new(data, wiring.spec().label()));
-        saver.load(&shared, wiring.now.uptime);
+        saver.load(&shared, wiring.patience(), wiring.now.uptime);
         Self { shared, saver }
     }
 

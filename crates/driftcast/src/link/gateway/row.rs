@@ -123,7 +123,14 @@ impl Habits {
     pub fn hear_limits(&mut self, state: &PeerState) {
         let mtu = u16::try_from(state.mtu).unwrap_or(u16::MAX).max(MIN_MTU as u16);
         self.mtu = if state.echo.is_none() { mtu } else { mtu.min(self.mtu) };
-        self.slowness = state.rate_bps.leading_zeros().max(1) as u8;
+        self.slowness = slowness(state.rate_bps);
+    }
+
+    /// See [`control::Control::UsualEcho`]. What a report has stated stays.
+    pub fn assume_usual_limits(&mut self) {
+        if self.slowness == 0 {
+            (self.mtu, self.slowness) = (self.mtu.min(control::USUAL_MTU as u16), slowness(control::USUAL_RATE_BPS));
+        }
     }
 
     /// Whether to call it now, to learn its limits.
@@ -227,6 +234,10 @@ impl Row {
     pub fn note_round_trip(&mut self, round_trip_us: u64) {
         self.round_trip_ms = u16::try_from(round_trip_us / 1_000).unwrap_or(u16::MAX).max(1);
     }
+}
+
+fn slowness(rate_bps: u64) -> u8 {
+    rate_bps.leading_zeros().max(1) as u8
 }
 
 fn seconds(now: Uptime) -> i32 {

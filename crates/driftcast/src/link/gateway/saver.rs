@@ -17,7 +17,7 @@ use tracing::warn;
 use super::saved::{self, MAX_FILE_BYTES, ROW_BYTES, TOLD_BYTES};
 use super::shared::Shared;
 use crate::host;
-use crate::link::DISK_PATIENCE;
+use crate::link::{DISK_PATIENCE, within};
 
 /// The file is written afresh this often, which drops the rows that have lapsed.
 const REWRITE_PERIOD: Duration = Duration::from_secs(300);
@@ -43,12 +43,12 @@ impl Saver {
     }
 
     /// See [`saved::read`].
-    pub fn load(&self, shared: &Shared, now: Uptime) -> Option<Told> {
-        let age = self.path.metadata().ok()?.modified().ok()?.elapsed().unwrap_or_else(|ahead| ahead.duration());
-        let bytes = (age < STALE_AFTER).then(|| crate::files::read(&self.path, MAX_FILE_BYTES).ok()).flatten();
-        let told = saved::read(&bytes.unwrap_or_default(), &shared.rows, now);
+    pub fn load(&self, shared: &Shared, patience: Duration, now: Uptime) -> Option<Told> {
+        let path = self.path.clone();
+        let told = saved::read(&within(patience, move || read_if_fresh(&path))??, &shared.rows, now);
         if shared.rows.count() == 0 {
-            let _ = fs::remove_file(&self.path);
+            let path = self.path.clone();
+            within(patience, move || fs::remove_file(path));
         }
         told
     }
@@ -101,6 +101,12 @@ impl Drop for Saver {
             let _ = ended.recv_timeout(DISK_PATIENCE);
         }
     }
+}
+
+/// `None` if there is no file. One that is stale or cannot be read has no bytes.
+fn read_if_fresh(path: &Path) -> Option<Vec<u8>> {
+    let age = path.metadata().ok()?.modified().ok()?.elapsed().unwrap_or_else(|ahead| ahead.duration());
+    Some((age < STALE_AFTER).then(|| crate::files::read(path, MAX_FILE_BYTES).ok()).flatten().unwrap_or_default())
 }
 
 /// A file that has all rows which count as saved.

@@ -139,7 +139,7 @@ impl Udp {
     /// until then, and keeps its link.
     fn admit(&mut self, wiring: &mut Wiring, port: &mut Port, from @ (address, reached_at): Target, frame: &[u8]) {
         match self.door.judge(&Limits::of(wiring), &self.cookies, address, frame) {
-            Verdict::Admit { round_trip_us, word } => {
+            Verdict::Admit { round_trip_us, word, .. } => {
                 if let Some(id) = self.table.at_address(address, reached_at) {
                     self.table.update(wiring, id, |peer, _| peer.seal.hear_echo(word));
                     return;

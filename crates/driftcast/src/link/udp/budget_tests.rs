@@ -81,7 +81,7 @@ impl Truck {
             gateways.extend(own);
         }
         let spec: LinkSpec = format!("udp://127.0.0.1:0?peer={}&budget={BUDGET_BYTES}", peers[0]).parse().unwrap();
-        let mut accounts = Accounts::new(spec.clone(), data.path(), now).unwrap();
+        let mut accounts = Accounts::new(spec.clone(), data.path(), std::time::Duration::MAX, now).unwrap();
         let mut wiring = accounts.wiring(&mut node, now);
         while wiring.charge(100, Traffic::Ordinary) {}
         assert!(wiring.charge(40_000, Traffic::Urgent));

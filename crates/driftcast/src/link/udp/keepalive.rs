@@ -31,6 +31,9 @@ pub struct Keepalive {
     sent: Option<(Uptime, f64)>,
     /// Whether the last followed another within the life of one NAT entry.
     is_established: bool,
+    /// When to send a *nudge*: a frame that needs no answer, and only makes a NAT's entry last. After a long pause the
+    /// entry may be new although the port is the same, and nothing shows that.
+    pub nudge_at: Option<Uptime>,
     /// Whether the next is due at once.
     pub is_called_for: bool,
     /// When one last asked for a heartbeat.
@@ -120,7 +123,11 @@ impl Keepalive {
         let asks = !is_probe && self.heartbeat_age_us.is_some() && is_due;
         let pause_us = pause_us(wiring, overhead_bytes);
         let follows = |(at, _)| (SECOND_PAUSE_US * 3 / 4..=pause_us * 6 / 5).contains(&now.since(at));
-        self.is_established = self.sent.replace((now, fastrand::f64())).is_some_and(follows) && !is_probe;
+        let last = self.sent.replace((now, fastrand::f64()));
+        self.is_established = last.is_some_and(follows) && !is_probe;
+        let long_us = USUAL_PAUSE_US.max(2 * affordable_us(wiring, overhead_bytes));
+        let was_long = last.is_some_and(|(at, _)| now.since(at).min(pause_us) > long_us);
+        self.nudge_at = (self.is_established && was_long && !wiring.is_holding_back()).then_some(now + SECOND_PAUSE_US);
         self.is_called_for = false;
         self.asked_at = if asks { now } else { self.asked_at };
         Terms {

@@ -106,7 +106,7 @@ mod tests {
     fn lookups(seconds: u64, budget: &str, has_address: bool) -> Vec<u64> {
         let (data, mut name) = (tempfile::tempdir().unwrap(), Name::new("gateway.example.net:7402"));
         let spec = format!("udp://0.0.0.0:0?peer={}&budget={budget}", name.text).parse().unwrap();
-        let mut accounts = Accounts::new(spec, data.path(), Now::default()).unwrap();
+        let mut accounts = Accounts::new(spec, data.path(), std::time::Duration::MAX, Now::default()).unwrap();
         let (mut node, mut lookups) = (new_node(0), Lookups::default());
         let is_looked_up = |at_s: &u64| {
             let mut wiring = accounts.wiring(&mut node, Now { uptime: Uptime(at_s * 1_000_000), ..Now::default() });

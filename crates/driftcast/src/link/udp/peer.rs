@@ -44,6 +44,8 @@ pub struct Past {
     pub keepalive: Keepalive,
     /// If it was a row, the largest frame that its path may carry.
     pub row_frame_bytes: Option<usize>,
+    /// If it was a row, the largest frame that it was known to take.
+    pub row_mtu: Option<usize>,
     pub seal: Seal,
     /// How long it had been silent before this end restarted.
     pub silent_us: u64,
@@ -55,7 +57,8 @@ impl Past {
             true => Keepalive::of_guest(habits.pause_us(), habits.is_quiet, habits.is_metered),
             false => Keepalive::default(),
         };
-        Self { keepalive, row_frame_bytes: Some(frame_bytes.into()), seal: habits.seal, ..Self::default() }
+        let (row_frame_bytes, row_mtu) = (Some(frame_bytes.into()), Some(habits.mtu.into()));
+        Self { keepalive, row_frame_bytes, row_mtu, seal: habits.seal, ..Self::default() }
     }
 }
 
@@ -67,6 +70,8 @@ pub struct Peer {
     pub link: Option<LinkId>,
     /// A beam has none, since nothing comes back.
     flow: Option<Flow>,
+    /// See [`Past::row_mtu`]. It binds until a report tells the node of the limit.
+    row_mtu: Option<usize>,
     pub answers: Answers,
     pub keepalive: Keepalive,
     pub cohort: Cohort,
@@ -105,6 +110,7 @@ impl Peer {
             route,
             link: None,
             flow: None,
+            row_mtu: past.row_mtu,
             answers: Answers::new(past.awaited_since),
             keepalive: past.keepalive,
             cohort: Cohort::default(),
@@ -142,6 +148,7 @@ impl Peer {
             rtt_us: self.flow.and_then(|flow| flow.path().round_trip_us),
             keepalive,
             seal: self.seal,
+            row_mtu: self.row_mtu,
             ..Past::default()
         }
     }
@@ -284,9 +291,13 @@ impl Peer {
                 }
                 traffic
             }
-            Some(Control::Echo(_) | Control::SealedEcho(..) | Control::Push { .. } | Control::Ack { .. }) => {
-                Traffic::Ordinary
-            }
+            Some(
+                Control::Echo(_)
+                | Control::SealedEcho(..)
+                | Control::UsualEcho(..)
+                | Control::Push { .. }
+                | Control::Ack { .. },
+            ) => Traffic::Ordinary,
         }
     }
 
@@ -307,11 +318,23 @@ impl Peer {
 
     fn deliver(&mut self, wiring: &mut Wiring, frame: &[u8]) -> Traffic {
         let (link, counter) = (self.open(wiring), wiring.heartbeat_counter());
+        let is_report = || wire::parts(frame).any(|part| matches!(part, wire::Part::PeerState(_)));
+        if self.row_mtu.take_if(|_| is_report()).is_some() {
+            self.measure(wiring, link);
+        }
         let traffic = wiring.deliver(link, frame);
         if wiring.heartbeat_counter() > counter {
             self.keepalive.confirmed_at = Some(wiring.now.uptime);
         }
         traffic
+    }
+
+    /// Tells the node what is known of the path.
+    fn measure(&self, wiring: &mut Wiring, link: LinkId) {
+        if let Some(flow) = &self.flow {
+            let mtu = Some(flow.frame_bytes().min(self.row_mtu.unwrap_or(usize::MAX)));
+            wiring.measure(link, Path { mtu, ..flow.path() });
+        }
     }
 
     /// Returns whether the report answers a poll of ours.
@@ -321,8 +344,8 @@ impl Peer {
             return false;
         }
         self.seal.hear_answer(id, offer);
-        let (path, link) = (flow.path(), self.open(wiring));
-        wiring.measure(link, path);
+        let link = self.open(wiring);
+        self.measure(wiring, link);
         self.note_answer(wiring);
         true
     }
@@ -408,8 +431,12 @@ impl Peer {
             Traffic::Sequel => Traffic::Sequel,
             _ => Traffic::Probe,
         };
+        // Only a report tells the peer of other limits, or that this end holds back.
+        let limits = (self.largest_frame(wiring), wiring.spec().rate_bps);
+        let is_usual = limits == (control::USUAL_MTU, control::USUAL_RATE_BPS) && !wiring.is_holding_back();
+        let echo = self.seal.echo(cookie, is_usual).to_frame();
         // A frame that cannot be sent counts as lost.
-        let _ = self.put(wiring, port, &Control::Echo(cookie).to_frame(), payer(wiring.allowance()));
+        let _ = self.put(wiring, port, &echo, payer(wiring.allowance()));
         if let Some(poll) = self.flow.as_mut().map(|flow| flow.poll(now)) {
             self.send_poll(wiring, port, poll, payer(wiring.allowance()));
         }
@@ -469,9 +496,9 @@ impl Peer {
         has_answered && self.flow.is_some() && !self.is_silent(now)
     }
 
-    /// When it must be polled, or forgotten.
+    /// When it must be polled, nudged or forgotten.
     pub fn wake_at(&self, wiring: &Wiring) -> Option<Uptime> {
-        self.poll_at(wiring).into_iter().chain(self.lapses_at()).min()
+        self.poll_at(wiring).into_iter().chain(self.keepalive.nudge_at).chain(self.lapses_at()).min()
     }
 
     pub fn is_poll_due(&self, wiring: &Wiring) -> bool {
@@ -502,6 +529,15 @@ impl Peer {
         let poll = if flow.unanswered_since().is_some() { flow.time_out(now) } else { flow.poll(now) };
         self.answers.note_probe(now);
         self.send_poll(wiring, port, poll, traffic);
+    }
+
+    /// Sends the nudge, if that is due. It is a report that answers no poll, which every release ignores.
+    pub fn nudge(&mut self, wiring: &mut Wiring, port: &mut Port) {
+        if self.keepalive.nudge_at.take_if(|at| *at <= wiring.now.uptime).is_some() {
+            let mut frame = Control::Report { id: 0, received_bytes: 0 }.to_frame();
+            frame.extend(self.seal.trailer(&frame));
+            let _ = port.send(wiring, self.target(), &frame, Traffic::Ordinary);
+        }
     }
 
     /// A configured peer is sent it as a keepalive.
@@ -576,7 +612,7 @@ impl Peer {
         }
         let (mtu, frame_overhead) = (self.mtu(wiring), self.overhead_bytes());
         let link = wiring.open(LinkConfig { kind: LinkKind::Wire, rate_bps: u64::MAX, mtu, frame_overhead });
-        self.flow.iter().for_each(|flow| wiring.measure(link, flow.path()));
+        self.measure(wiring, link);
         self.link = Some(link);
         self.quieten(wiring);
         link

@@ -196,7 +196,12 @@ impl Table {
                     peer.alarm = Some(Uptime(0));
                     self.polls.queue(id, !peer.was_heard_lately(now));
                 }
-                _ => _ = self.update(wiring, id, |peer, _| peer.alarm = None),
+                _ => {
+                    self.update(wiring, id, |peer, wiring| {
+                        peer.alarm = None;
+                        peer.nudge(wiring, port);
+                    });
+                }
             }
         }
         let wire_bytes = control::FRAME_BYTES + datagram::overhead_bytes(port.socket.local);
