@@ -31,6 +31,20 @@ so it never heard of it.
 Only the statement travels. The steps are cut from the successor's payloads, or kept from before the rotation. Our first version also
 took and kept a statement when it could have neither. Two existing tests caught the needless signature check and file.
 
+## Fetching the bytes
+
+A gateway that had none of the revocation's bytes left [a truck that rejects the successor](bugs/skipped-revocation-is-never-fetched.md) with the revoked bundle.
+The options that lost were not built, so they have no numbers.
+
+| Who fetches | Outcome |
+|---|---|
+| Every holder | Not built. Each new truck would fetch a superseded bundle, and ask for ever if nobody has it |
+| A holder whose neighbour has `sought` it | Not built. Gateways say that to all their peers, so every truck would fetch it |
+| A holder that has a *call* | Built, with no change to a frame or a file |
+
+A wire's advert makes a call if its `lacking` entry names a fallback with the revocation. A node with guests or a mirror makes one unasked, once for each routine
+release. A call is for the steps, and for the checkpoint once a wire asks for that. It ends ten minutes after the last advert or symbol.
+
 ## Cost
 
 - For each such class, a rotation takes one more signature, stamp and line of the log, and one statement in the state.
@@ -47,5 +61,6 @@ These are known by reading.
 - A rotation by an earlier program signs none, and no later one may make up for it. An earlier program also drops the shortcut from a bucket's
   catalog, after which only the spares have it.
 - Radios do not ask, since adverts there are suppressed and share the air. Earlier holders do not answer.
-- A holder that has none of the revocation's bytes does not fetch them.
+- Radios make no calls. A call is for routine data, so it spends no reserve, and on a budget it needs `relay=all`.
+- An unasked call is not for the checkpoint, and is not made again if the uplink is out for its ten minutes.
 - [A root that travels alone](bugs/root-alone-stops-a-revocation-from-spreading.md).

@@ -13,6 +13,8 @@ use self::in_between::InBetween;
 pub use self::in_between::{Prospect, STUCK_US};
 pub use self::rollout::{Circumstances, Shortfall};
 use self::rollout::{Standing, Verdict};
+use self::shortcut::Call;
+pub use self::shortcut::recent_payloads;
 use super::Config;
 use super::carried::Carried;
 use super::dates::Dates;
@@ -52,6 +54,9 @@ pub struct Class {
     /// The superseded releases whose payloads are still kept.
     pub history: History,
     shortcut: Option<Version>,
+    call: Option<Call>,
+    /// The newest release when a call was last made unasked.
+    called_unasked: Version,
     /// A release that contradicts the newest, so that a device which has it may refuse the newest. It is kept only so
     /// that the issuer hears of it, and is never fetched.
     pub rival: Option<Release>,
@@ -132,6 +137,8 @@ impl Class {
             in_between: InBetween::new(takes),
             history: History::default(),
             shortcut: None,
+            call: None,
+            called_unasked: Version::NONE,
             rival: None,
             displaced: None,
             is_newest_imported: false,
@@ -355,6 +362,7 @@ impl Class {
         }
         self.settle_heard();
         self.history.follow(self.releases().chain(self.in_between.others()).cloned().collect(), self.newest.as_ref());
+        self.review_call(trust, holdings, now);
         let is_held = held_in(holdings);
         let given = self.history.releases().filter(|it| it.payloads().any(is_held)).chain(&self.active);
         let shortcut = |newest| offers::best(Reason::Shortcut, newest, given.filter(|it| trust.upholds(it)), is_held);

@@ -36,6 +36,19 @@ impl Node {
         Offer { trust: catalog.trust.clone(), releases, heartbeats, payloads }
     }
 
+    /// Has the node fetch the revocations that it skipped, although no neighbour has asked. A mirror's readers cannot, and
+    /// nor can the trucks behind a guest. A driver that serves either calls this after each change.
+    pub fn call_unasked(&mut self, now: Now) {
+        let (catalog, mut is_new) = (&mut self.state.catalog, false);
+        for class in catalog.classes.values_mut().filter(|_| !catalog.is_issuers) {
+            is_new |= class.call_unasked(now.uptime);
+        }
+        if is_new {
+            self.state.agenda.plan_is_stale = true;
+            self.settle(now);
+        }
+    }
+
     /// The statements in a mirror that would be news if its head is right. No release counts before the next root.
     pub fn lacked_statements(&self, head: &Head) -> Vec<(StatementFile, Traffic)> {
         let catalog = &self.state.catalog;

@@ -75,9 +75,14 @@ impl Notes {
 
     /// Gives a catalog everything but the clock. If the notes were read late, what it has heard since stands.
     pub fn remind(self, catalog: &mut Catalog, clock: &Clock, now: Uptime) {
-        // A heartbeat's word ends with its epoch, and only a release of this epoch was surely confirmed in it.
         let epoch = catalog.trust.epoch();
-        for (id, confirmed) in self.confirmed.into_iter().filter(|(_, (version, _))| version.epoch() == epoch) {
+        let heartbeat = self.heartbeat.and_then(|statement| catalog.trust.verify_heartbeat(&statement).ok());
+        // A heartbeat's word ends with its epoch. A delegate's release outlasts that, so the saved heartbeat must show when
+        // the notes were written. The date counts too, since earlier releases kept confirmations across a root.
+        let is_of_epoch = heartbeat.as_ref().is_some_and(|heartbeat| heartbeat.counter.epoch() == epoch);
+        let began = catalog.trust.root().issued;
+        let stands = |(version, time): (Version, Timestamp)| version.epoch() == epoch || (is_of_epoch && time >= began);
+        for (id, confirmed) in self.confirmed.into_iter().filter(|(_, confirmed)| stands(*confirmed)) {
             catalog.classes.entry(id).and_modify(|class| class.confirmed = class.confirmed.max(Some(confirmed)));
         }
         for (id, version) in self.rumours {
@@ -86,12 +91,11 @@ impl Notes {
         for (id, dates) in self.heard {
             catalog.classes.entry(id).and_modify(|class| class.dates.restore(dates, clock));
         }
-        let heartbeat = self.heartbeat.and_then(|statement| catalog.trust.verify_heartbeat(&statement).ok());
-        // Its word counts even if a root has ended it, since an earlier release saved no records.
+        // The heartbeat's word counts even if a root has ended it, since an earlier release saved no records.
         if let Some(heartbeat) = &heartbeat {
             catalog.classes.values_mut().for_each(|class| class.hear_heartbeat(heartbeat, &catalog.trust));
         }
-        let saved = heartbeat.filter(|heartbeat| heartbeat.counter.epoch() == epoch);
+        let saved = heartbeat.filter(|_| is_of_epoch);
         match catalog.heartbeat.take() {
             Some(heard) => _ = catalog.take_heartbeat(saved.filter(|it| it.counter > heard.counter).unwrap_or(heard)),
             None => catalog.heartbeat = saved,

@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use super::capsules::{Base, adds_steps};
-use super::catalog::Class;
+use super::catalog::{Catalog, Class};
 use super::chains::Chains;
 use super::link::{Arrival, Link, LinkKind, Traffic, is_pressing};
 use super::partial::InsertResult;
@@ -11,7 +11,7 @@ use super::state::State;
 use crate::capsule::Shard;
 use crate::payload::Branch;
 use crate::statement::{Head, StatementError};
-use crate::wire::{MAX_PARTS, Part};
+use crate::wire::{Advert, MAX_PARTS, Part, Priority};
 use crate::{Now, Uptime};
 
 /// Takes in one frame. Returns [`Traffic::Urgent`] if it brought something urgent that was new and passed its check.
@@ -31,6 +31,7 @@ fn take_parts(state: &mut State, link: &mut Link, chains: &mut Chains, clocks: N
             Part::Branch { tag, ref branch } => traffic = traffic.max(take_branch(state, link, clocks, tag, branch)),
             Part::Fountain { tag, ref branch } => state.hear_fountain(now, tag, branch),
             Part::Subscription(it) if link.kind() == LinkKind::Wire => state.hear_subscription(now, it.symbol_size),
+            Part::Advert(_) | Part::Request(_) if link.kind() == LinkKind::Wire => take_call(state, now, &part),
             Part::Head(_) | Part::Piece(_) => {
                 let Ok(flow) = take_piece(state, link, now, &part) else { break };
                 if flow.is_break() {
@@ -56,6 +57,23 @@ fn take_parts(state: &mut State, link: &mut Link, chains: &mut Chains, clocks: N
     }
     state.agenda.counters.refused.malformed += 1;
     traffic
+}
+
+/// Notes that a wire's peer needs a revocation's own release. The issuer's node is handed all that it offers.
+fn take_call(state: &mut State, now: Uptime, part: &Part<'_>) {
+    let Catalog { classes, trust, is_issuers: false, .. } = &mut state.catalog else { return };
+    let is_stale = &mut state.agenda.plan_is_stale;
+    match part {
+        Part::Advert(advert) if advert.epoch == trust.epoch() => {
+            for lacking in advert.lacking.iter().take(Advert::MAX_LACKING) {
+                *is_stale |= classes.get_mut(&lacking.class).is_some_and(|class| class.hear_lack(lacking, now));
+            }
+        }
+        Part::Request(request) if request.priority == Priority::Urgent => {
+            classes.values_mut().for_each(|class| *is_stale |= class.hear_request(request.tag, trust));
+        }
+        _ => {}
+    }
 }
 
 #[inline]

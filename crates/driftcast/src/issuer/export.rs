@@ -10,8 +10,8 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use driftcast_core::node::Node;
 use driftcast_core::parcel::Parcel;
-use driftcast_core::sha256;
-use driftcast_core::statement::{Statement, Trust};
+use driftcast_core::statement::{Kind, Release, Statement, Trust};
+use driftcast_core::{Version, sha256};
 use driftcast_issuer::{Export, Issuer, IssuerError, Standing, Status, relay_config};
 use driftcast_store::{RealDisk, Store, settle};
 
@@ -44,7 +44,7 @@ impl ExportArgs {
         }
         let (Export { mut parcel, mut lacking }, status) = (issuer.export_with_gaps()?, issuer.status()?);
         add_delegated(issuer, &status, &mut parcel);
-        match (!super::lacks_spare(issuer)).then(|| heartbeats(issuer, &status.trust, &parcel)) {
+        match (!super::lacks_spare(issuer)).then(|| heartbeats(issuer)) {
             // An issuer without its spare can vouch for nothing.
             None | Some(Err(IssuerError::NothingToConfirm)) => {}
             Some(Ok(heartbeats)) => parcel.statements.extend(heartbeats),
@@ -76,14 +76,11 @@ impl ExportArgs {
     }
 }
 
-/// The issuer's heartbeat. A delegate signs its own only to show that a schedule's date has come.
-fn heartbeats(issuer: &Issuer, trust: &Trust, parcel: &Parcel) -> Result<Vec<Statement>, IssuerError> {
+/// The issuer's heartbeat, or on a delegate's machine its own.
+fn heartbeats(issuer: &Issuer) -> Result<Vec<Statement>, IssuerError> {
     let now = now();
-    let releases = parcel.statements.iter().filter_map(|statement| trust.verify_release(statement).ok());
-    let mut dates = releases.filter_map(|release| release.rollout_terms()?.not_before);
     match issuer.heartbeat(now) {
-        Err(IssuerError::NoKey { .. }) if dates.any(|date| date <= now) => issuer.delegates_heartbeats(now),
-        Err(IssuerError::NoKey { .. }) => Ok(Vec::new()),
+        Err(IssuerError::NoKey { .. }) => issuer.delegates_heartbeats(now),
         own => Ok(vec![own?]),
     }
 }
@@ -103,7 +100,7 @@ fn warn_of_unheard(issuer: &Issuer, status: &Status) {
     }
 }
 
-/// Adds the releases of other keys, which only the issuer's relay holds.
+/// Adds the releases and heartbeats of other keys, which only the issuer's relay holds.
 fn add_delegated(issuer: &Issuer, status: &Status, parcel: &mut Parcel) {
     let delegated: Vec<_> = status.classes.iter().filter(|report| report.standing == Standing::Delegated).collect();
     if delegated.is_empty() {
@@ -117,21 +114,37 @@ fn add_delegated(issuer: &Issuer, status: &Status, parcel: &mut Parcel) {
     };
     let releases: Vec<_> = held.statements.iter().filter_map(|held| status.trust.verify_release(held).ok()).collect();
     let payloads: Vec<_> = held.payloads.iter().map(|payload| (sha256(&payload.bytes), payload)).collect();
+    let payloads_of = |release: &Release| {
+        let found = release.all_payloads().filter_map(|spec| payloads.iter().find(|(hash, _)| spec.matches(hash)));
+        Vec::from_iter(found.map(|(_, payload)| *payload))
+    };
     for report in delegated {
-        let release =
-            releases.iter().find(|release| release.class == report.class && release.version >= report.version);
-        let specs: Vec<_> = release.iter().flat_map(|release| release.all_payloads()).collect();
-        let found = specs.iter().filter_map(|spec| payloads.iter().find(|(hash, _)| spec.matches(hash)));
-        let found: Vec<_> = found.map(|(_, payload)| (*payload).clone()).collect();
-        if release.is_none() || found.len() < specs.len() {
+        let of_class = || releases.iter().filter(|release| release.class == report.class);
+        let release = of_class().find(|release| release.version >= report.version);
+        if release.is_none_or(|release| payloads_of(release).len() < release.all_payloads().count()) {
             eprintln!(
                 "warning: the file lacks the bundle of {}, which another key publishes and no daemon has fetched here",
                 report.class
             );
         }
-        parcel.statements.extend(release.map(|release| release.statement().clone()));
-        parcel.payloads.extend(found);
+        // A device's check may reject the newest release, so the relay's earlier ways to its revocation go too.
+        let is_shortcut = |it: &&Release| {
+            release.is_some_and(|newest| it.version < newest.version && it.urgent == newest.urgent)
+                && it.urgent != Version::NONE
+                && status.trust.upholds(it)
+        };
+        for release in release.into_iter().chain(of_class().filter(is_shortcut)) {
+            parcel.statements.push(release.statement().clone());
+            for payload in payloads_of(release) {
+                parcel.payloads.extend((!parcel.payloads.contains(payload)).then(|| payload.clone()));
+            }
+        }
     }
+    let is_delegates_heartbeat = |statement: &Statement| {
+        let head = statement.head();
+        head.kind == Kind::Heartbeat && head.signer != 0 && status.trust.check_head(&head).is_ok()
+    };
+    parcel.statements.extend(held.statements.into_iter().filter(is_delegates_heartbeat));
 }
 
 /// All that the relay holds, whether or not it runs.

@@ -6,10 +6,12 @@ use std::sync::mpsc::RecvTimeoutError;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use driftcast_core::Now;
 use driftcast_core::mirror::{
     self, BlockFile, HEARTBEATS, Head, Heartbeats, MAX_FILE_BYTES, Offer, StatementFile, merge_heartbeats,
     merge_releases,
 };
+use driftcast_core::node::Node;
 use driftcast_core::payload::{MAX_LINEAR_BYTES, PayloadSpec};
 use driftcast_core::statement::{Release, Statement, Trust};
 use tracing::{info, warn};
@@ -78,12 +80,17 @@ pub fn start(name: String, site: Box<dyn Site>, handle: Handle) -> Result<()> {
     Ok(())
 }
 
+fn offer(node: &mut Node, now: Now) -> Offer {
+    node.call_unasked(now);
+    node.offer()
+}
+
 impl Writer {
     fn run(mut self, name: &str) {
         let (events, mut look) = (self.handle.subscribe(), FIRST_LOOK);
         let (mut written, mut due_at, mut problem) = (None::<Offer>, Instant::now(), None);
         loop {
-            if let Ok(offer) = self.handle.with_node(|node, _| node.offer()) {
+            if let Ok(offer) = self.handle.with_node(offer) {
                 let has_changed = written.as_ref().is_none_or(|written| !is_alike(written, &offer));
                 if has_changed || due_at <= Instant::now() {
                     let outcome = self.update(&offer);

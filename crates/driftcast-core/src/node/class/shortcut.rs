@@ -1,14 +1,85 @@
 //! How a device that has gone past a revocation comes by that release, so that it has a shortcut to offer.
 //!
 //! It may have skipped the release, or a rotation may have signed it again. Such a release joins only the history, so the
-//! device never activates it. Its steps are cut from the payloads that are held.
+//! device never activates it. Its steps are cut from the payloads that are held, or fetched once there is a [`Call`] for them.
 
 use super::Class;
-use crate::Version;
+use crate::node::holding::Holdings;
 use crate::offers::{self, Reason};
+use crate::payload::PayloadSpec;
 use crate::statement::{Release, Trust};
+use crate::wire::Lacking;
+use crate::{Uptime, Version};
+
+/// A call ends this long after it was last made, or a symbol last came for it. Nobody may have the revocation any more.
+const CALL_US: u64 = 600_000_000;
+
+/// Others need the revocation's own release, since they may be unable to use the newest.
+#[derive(Clone, Copy)]
+pub struct Call {
+    urgent: Version,
+    ends_at: Uptime,
+    /// Most need only the steps, and the checkpoint may be far larger.
+    is_for_checkpoint: bool,
+}
+
+/// What brings `revocation` to a device that has a recent version before it.
+pub fn recent_payloads(revocation: &Release) -> impl Iterator<Item = &PayloadSpec> {
+    revocation.payloads().take(revocation.segments.len().max(1))
+}
 
 impl Class {
+    /// Makes or renews the call, if the device has gone past a revocation. Returns whether it is new.
+    fn call(&mut self, now: Uptime) -> bool {
+        let Some(urgent) = self.successor().map(|newest| newest.urgent) else { return false };
+        let open = self.call.filter(|call| call.urgent == urgent);
+        let is_for_checkpoint = open.is_some_and(|call| call.is_for_checkpoint);
+        self.call = Some(Call { urgent, ends_at: now + CALL_US, is_for_checkpoint });
+        open.is_none()
+    }
+
+    /// A neighbour that names a fallback with the revocation has no use for the newest, or is fetching an earlier release.
+    /// Returns whether that makes a new call.
+    pub fn hear_lack(&mut self, lacking: &Lacking, now: Uptime) -> bool {
+        self.successor().is_some_and(|it| lacking.active < it.urgent && it.urgent <= lacking.fallback) && self.call(now)
+    }
+
+    /// Returns whether a neighbour's urgent request extends the call to the revocation's checkpoint.
+    pub fn hear_request(&mut self, tag: [u8; 4], trust: &Trust) -> bool {
+        let is_new = self.call.is_some_and(|call| !call.is_for_checkpoint)
+            && self.revocation(trust).is_some_and(|it| it.checkpoint.payload.id.tag() == tag);
+        self.call.iter_mut().for_each(|call| call.is_for_checkpoint |= is_new);
+        is_new
+    }
+
+    /// Makes one call for each routine release, for those who cannot ask. Returns whether this made a new one.
+    pub fn call_unasked(&mut self, now: Uptime) -> bool {
+        let Some(version) = self.successor().map(|newest| newest.version) else { return false };
+        std::mem::replace(&mut self.called_unasked, version) != version && self.call(now)
+    }
+
+    /// The revocation's payloads that are called for, best first.
+    pub fn called_payloads(&self, trust: &Trust) -> Vec<(&Release, &PayloadSpec)> {
+        let Some((call, revocation)) = self.call.and_then(|call| Some((call, self.revocation(trust)?))) else {
+            return Vec::new();
+        };
+        let checkpoint = call.is_for_checkpoint.then_some(&revocation.checkpoint.payload);
+        recent_payloads(revocation).chain(checkpoint).map(|spec| (revocation, spec)).collect()
+    }
+
+    /// Ends a call that has lapsed, or that a later revocation has made needless.
+    pub(super) fn review_call(&mut self, trust: &Trust, holdings: &Holdings, now: Uptime) {
+        let Some(call) = self.call else { return };
+        let partials = self.called_payloads(trust).into_iter().filter_map(|(_, it)| holdings.get(&it.id)?.partial());
+        let begun = partials.filter(|partial| partial.touched != 0);
+        let ends_at = begun.map(|partial| partial.last_useful_at + CALL_US).fold(call.ends_at, Uptime::max);
+        self.call = (now < ends_at && self.is_last_urgent(call.urgent)).then_some(Call { ends_at, ..call });
+    }
+
+    pub fn call_ends_at(&self) -> Option<Uptime> {
+        self.call.map(|call| call.ends_at)
+    }
+
     /// The earliest known release with the newest's urgent version, once the device has that, whatever is held of it.
     pub(super) fn earliest(&self, trust: &Trust) -> Option<&Release> {
         let known = self.history.releases().chain(&self.active).filter(|it| trust.upholds(it));
@@ -36,9 +107,11 @@ impl Class {
         self.newest.as_ref().is_none_or(|newest| newest.urgent == urgent && !newest.is_urgent_decision())
     }
 
-    /// Whether the statement alone could be of use: the newest has steps to cut from, or a lapsed shortcut has payloads.
+    /// Whether the statement could be of use: the newest has steps to cut from, a lapsed shortcut has payloads, or they
+    /// would be fetched.
     pub(super) fn may_have_bytes(&self, trust: &Trust) -> bool {
-        self.successor().is_some_and(|newest| newest.log_len() > 0 || self.lapsed_shortcut(trust).is_some())
+        self.successor()
+            .is_some_and(|newest| newest.log_len() > 0 || self.call.is_some() || self.lapsed_shortcut(trust).is_some())
     }
 
     /// Whether there is a [revocation](Self::revocation), and the device has no statement of it that counts.

@@ -232,6 +232,11 @@ impl Inputs<'_> {
             held.flat_map(|release| release.payloads()).for_each(|spec| room.admit_former(*id, class, spec));
             room.admit_relayed(*id, class, class.fallback(), u64::MAX);
         }
+        for (id, class) in self.catalog.classes.iter().filter(|_| self.relays) {
+            for (revocation, spec) in class.called_payloads(&self.catalog.trust) {
+                room.fetch_if_room(*id, class, revocation, spec, false);
+            }
+        }
         for (id, class) in classes(true).chain(classes(false)) {
             room.admit_staged(*id, class, is_behind(id, class));
         }

@@ -8,7 +8,7 @@ use super::routes::{self, Route};
 use super::setbacks::Setbacks;
 use super::staged::WaysBack;
 use crate::node::Config;
-use crate::node::class::{Class, ends_class};
+use crate::node::class::{Class, ends_class, recent_payloads};
 use crate::node::job::{Origin, Recipe, WHOLE_BYTES};
 use crate::node::journal::Journal;
 use crate::node::library::Library;
@@ -341,7 +341,7 @@ impl<'a> Room<'a> {
 
     /// Admits the steps of a revocation that routine releases have replaced, as far as no neighbour is needed for them.
     pub fn admit_shortcut(&mut self, id: ClassId, class: &Class, release: &Release) {
-        for spec in release.payloads().take(release.segments.len().max(1)) {
+        for spec in recent_payloads(release) {
             let is_free = self.libraries[&id].is_in_hand(spec) && !self.setbacks.is_barred(spec.id);
             if is_free && self.admit(id, &[*spec], (0, 0)).is_ok() {
                 self.keep_sources(id, class, release, spec);

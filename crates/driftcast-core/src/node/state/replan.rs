@@ -48,7 +48,8 @@ impl State {
         self.lent_room = if plan.has_lent_room { self.asked_room.clone() } else { BTreeMap::new() };
         let Plan { mut chosen, short, short_of_memory, admitted, frozen, roomless, wanted, planned_bytes, .. } = plan;
         self.payloads.watched = plan.watched;
-        self.agenda.timers.set(Timer::Turn, plan.expires_at);
+        let calls_end_at = self.catalog.classes.values().filter_map(|class| class.call_ends_at());
+        self.agenda.timers.set(Timer::Turn, calls_end_at.chain(plan.expires_at).min());
         self.note_unfit(&chosen);
         for (id, class) in &mut self.catalog.classes {
             class.work.could_use_donor = chosen.iter().any(|(of, route)| of == id && route.could_use_donor());
@@ -142,7 +143,7 @@ impl State {
             let limit_bytes = self.setbacks.job_limit_bytes(release, self.config.memory_bytes);
             Some(Recompress { release: release.clone(), recipe, memory_bytes: 0, limit_bytes })
         };
-        let job = class.releases().filter(is_named).find_map(remaking);
+        let job = class.releases().chain(class.revocation(&self.catalog.trust)).filter(is_named).find_map(remaking);
         let prefix = library.prefix(spec);
         let Some(partial) = self.payloads.begin(spec) else { return };
         partial.set_prefix(prefix);

@@ -149,6 +149,10 @@ impl Gateway {
     /// Follows the node, and sends what is due unless a crew does. Call it in each turn of the node's thread.
     pub fn wake(&mut self, wiring: &mut Wiring, socket: &DatagramSocket) {
         let (now, serial) = (wiring.now.uptime, self.shared.bulletin().heartbeat_serial);
+        if self.rows() > 0 {
+            let clocks = wiring.now;
+            wiring.node_mut().call_unasked(clocks);
+        }
         self.saver.iter_mut().for_each(|saver| saver.follow(wiring.node()));
         if self.editor.edit(wiring.node_mut(), now, &self.shared) {
             self.crew.iter().for_each(Crew::wake);

@@ -67,8 +67,9 @@ struct Retry {
 struct Progress {
     head: Arc<Head>,
     since: Uptime,
-    /// The statements that the node has been given, and has not refused.
-    given: BTreeSet<StatementFile>,
+    /// The statements that the node has been given, and has not refused, and what for. It may drop a revocation that it has
+    /// gone past, and then need it again for others.
+    given: BTreeSet<(StatementFile, Traffic)>,
     setbacks: BTreeMap<Item, Setback>,
     /// By whether they are urgent.
     retries: BTreeMap<bool, Retry>,
@@ -178,7 +179,7 @@ impl Fetcher<'_> {
         }
         let Err(error) = outcome else {
             progress.setbacks.remove(&item);
-            progress.given.extend(if let Item::Statement(file) = item { Some(file) } else { None });
+            progress.given.extend(if let Item::Statement(file) = item { Some((file, traffic)) } else { None });
             if progress.setbacks.is_empty() {
                 session.note(Topic::Fetch, None);
             }
@@ -350,7 +351,7 @@ impl Progress {
         let is_paid = |file, traffic| pays_for(allowance, traffic) || self.head.inline(file).is_some();
         let rank = |item, traffic| (traffic != Traffic::Urgent, self.setback(item).failures);
         let statement = (node.lacked_statements(&self.head).into_iter())
-            .filter(|(file, traffic)| !self.given.contains(file) && is_paid(*file, *traffic))
+            .filter(|(file, traffic)| !self.given.contains(&(*file, *traffic)) && is_paid(*file, *traffic))
             .filter(|(file, traffic)| self.is_due(Item::Statement(*file), *traffic))
             .map(|(file, traffic)| (rank(Item::Statement(file), traffic), Work::Statement(file, traffic)))
             .min_by_key(|(rank, _)| *rank);
