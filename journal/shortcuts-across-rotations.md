@@ -42,8 +42,8 @@ The options that lost were not built, so they have no numbers.
 | A holder whose neighbour has `sought` it | Not built. Gateways say that to all their peers, so every truck would fetch it |
 | A holder that has a *call* | Built, with no change to a frame or a file |
 
-A wire's advert makes a call if its `lacking` entry names a fallback with the revocation. A node with guests or a mirror makes one unasked, once for each routine
-release. A call is for the steps, and for the checkpoint once a wire asks for that. It ends ten minutes after the last advert or symbol.
+A wire's advert makes a call if its `lacking` entry names a fallback with the revocation. A node with guests or a mirror makes one unasked, once for each revocation
+and start. One for each routine release would ask without end for an old revocation that nobody has. A call is for the steps, and for the checkpoint once a wire asks for that. It ends ten minutes after the last advert or symbol.
 
 ## Cost
 
@@ -62,5 +62,5 @@ These are known by reading.
   catalog, after which only the spares have it.
 - Radios do not ask, since adverts there are suppressed and share the air. Earlier holders do not answer.
 - Radios make no calls. A call is for routine data, so it spends no reserve, and on a budget it needs `relay=all`.
-- An unasked call is not for the checkpoint, and is not made again if the uplink is out for its ten minutes.
+- An unasked call is not for the checkpoint, and is not made again before a restart if the uplink is out for its ten minutes.
 - [A root that travels alone](bugs/root-alone-stops-a-revocation-from-spreading.md).

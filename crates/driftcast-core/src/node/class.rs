@@ -55,7 +55,7 @@ pub struct Class {
     pub history: History,
     shortcut: Option<Version>,
     call: Option<Call>,
-    /// The newest release when a call was last made unasked.
+    /// The urgent version for which a call was last made unasked.
     called_unasked: Version,
     /// A release that contradicts the newest, so that a device which has it may refuse the newest. It is kept only so
     /// that the issuer hears of it, and is never fetched.

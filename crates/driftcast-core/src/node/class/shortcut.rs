@@ -52,10 +52,10 @@ impl Class {
         is_new
     }
 
-    /// Makes one call for each routine release, for those who cannot ask. Returns whether this made a new one.
+    /// Makes one call for each revocation, for those who cannot ask. Returns whether this made a new one.
     pub fn call_unasked(&mut self, now: Uptime) -> bool {
-        let Some(version) = self.successor().map(|newest| newest.version) else { return false };
-        std::mem::replace(&mut self.called_unasked, version) != version && self.call(now)
+        let Some(urgent) = self.successor().map(|newest| newest.urgent) else { return false };
+        std::mem::replace(&mut self.called_unasked, urgent) != urgent && self.call(now)
     }
 
     /// The revocation's payloads that are called for, best first.
