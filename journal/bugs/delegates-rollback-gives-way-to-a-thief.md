@@ -12,3 +12,4 @@ Script: `delegates_rollback_gives_way_to_a_thief`. c853730 does not have this bu
 - **Cost.** Two bytes in such a root. A key holder needs c853730 or later to sign it.
 - **What is left.** If another delegate's key was spared, or this delegate was restored or is cut off, an unheard urgent release may be a true one. One number cannot
   be above the thief's and below that, so the rollback still gives way, and the truck shows `disputed`. So it does if an earlier program proposed the root.
+  `two_delegates_keep_a_thiefs_bundle` shows the first case. The fix also [takes the issuer's own revocation for a thief's](delegates-rollback-takes-the-issuer-for-a-thief.md).
