@@ -377,10 +377,20 @@ impl Class {
     /// Whether this urgent version is above the active decision, or in a relayed class above what the device can pass
     /// on. A lower one that this decision left out counts too, but only while the newest release would bring it.
     pub fn lacks_urgent(&self, urgent: Version) -> bool {
-        let active = self.active.as_ref().map(|active| (active.general_body().decision(), active.urgent));
-        let (decision, included) = self.carried.map(|it| (it.decision, it.urgent)).or(active).unwrap_or_default();
+        let (decision, included) = self.had();
         let brings = |newest: &Release| newest.urgent == urgent && newest.decision() > decision && self.admits(newest);
         urgent > decision || (urgent > included && self.newest.iter().any(brings))
+    }
+
+    /// Whether it may [lack](Self::lacks_urgent) this urgent version once it has the statement that brings it.
+    pub fn may_lack_urgent(&self, urgent: Version) -> bool {
+        urgent > self.had().1
+    }
+
+    /// The decision that is active or can be passed on, and the urgent version that it includes.
+    fn had(&self) -> (Version, Version) {
+        let active = self.active.as_ref().map(|active| (active.general_body().decision(), active.urgent));
+        self.carried.map(|it| (it.decision, it.urgent)).or(active).unwrap_or_default()
     }
 
     fn floors_own(&self) -> Option<&Release> {

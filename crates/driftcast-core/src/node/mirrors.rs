@@ -51,7 +51,7 @@ impl Node {
                     && (class.would_take(entry.version, entry.urgent(), || true)
                         || ((is_shortcut || is_donor) && head.epoch() == catalog.trust.epoch()))
             };
-            let is_urgent = class.map_or(entry.urgent() != Version::NONE, |class| class.lacks_urgent(entry.urgent()));
+            let is_urgent = class.map_or(entry.urgent() != Version::NONE, |it| it.may_lack_urgent(entry.urgent()));
             class.is_none_or(is_news).then(|| (entry.file(), Traffic::of(is_urgent)))
         });
         root.chain(lacked).collect()

@@ -127,7 +127,11 @@ fn sockets(protocol: Protocol) -> impl Iterator<Item = (SocketAddr, PathBuf)> {
         (protocol == Protocol::Udp || fields[3] == LISTENING).then_some(socket)
     };
     let read = |table| fs::read_to_string(format!("/proc/self/net/{table}")).unwrap_or_default();
-    tables.repeat(READINGS).into_iter().map(read).flat_map(move |table| table.lines().filter_map(socket).collect::<Vec<_>>())
+    tables
+        .repeat(READINGS)
+        .into_iter()
+        .map(read)
+        .flat_map(move |table| table.lines().filter_map(socket).collect::<Vec<_>>())
 }
 
 /// The kernel prints an address as words in the machine's own byte order.
