@@ -10,7 +10,7 @@ bucket, one that was restored, or a signer of a delegated class.
 | The last known decision, plus 1 | Those after that decision | The holders of every known decision | Nothing, since it [undid older revocations](bugs/rollback-undoes-an-older-unheard-revocation.md) |
 | The first staged version | Those since the rollout began | Trucks from before the rollout | A halt |
 | The last known urgent version, plus 1 | Those after that version | The holders of every known decision, if they run a release after c853730 | A rollback, and a halt in a delegated class |
-| The lowest of a revoking root's epoch | Those under that root or a later one | Every truck from before that root | [A sole delegate's rollback](bugs/delegates-rollback-gives-way-to-a-thief.md) |
+| The lowest of a revoking root's epoch | Those under that root or a later one | Every truck from before that root | The issuer's rollback, if its `revoke` spared no other signer. For [a delegate's](bugs/delegates-rollback-gives-way-to-a-thief.md) it was undone |
 
 Refusing was the other option. A delegate could then never halt or roll back urgently.
 

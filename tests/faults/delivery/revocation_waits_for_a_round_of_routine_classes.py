@@ -1,7 +1,8 @@
 """Right: on a 4 kbit/s beam, a truck that lacks 3.4 KB, a revocation among them, has it within a minute, ahead of routine classes.
 
 The beam has a list of 400 KB and 45 day-old classes of 1.5 KB. The revocation is published 3 s after `issuer run` starts.
-With --control it is published 150 s after. Needs faketime, to publish a day ago."""
+Losses are random, so no beam can promise that of each truck that has them. Each rate of loss has several trucks, of which three in five must be in time, and
+all must have it within ten minutes. With --control it is published 150 s after. Needs faketime, to publish a day ago."""
 
 import glob
 import os
@@ -16,7 +17,7 @@ from rigs.wires import BIN, CONTROL, device, done, has, issuer, need, publish, r
 STEP = int(os.environ.get("STEP", 3000))
 ZONES = int(os.environ.get("ZONES", 45))
 ZONE = int(os.environ.get("ZONE", 1500))
-LOSSES = [0, 0.1, 0.1, 0.2, 0.3]
+LOSSES = [0] + [0.1] * 3 + [0.2] * 5 + [0.3] * 15
 
 
 def yesterday(line, data=b""):
@@ -71,4 +72,6 @@ while time.time() < began + 600 and len(got) < len(trucks):
                 got[name] = round(looked - began)
                 print(f"{loss:.0%} loss: {got[name]} s", flush=True)
 need(carried > 400 * (time.time() - began), f"the beam carried only {carried} bytes")
-done(len(got) == len(trucks) and max(got.values()) < 60, f"at losses {LOSSES} the revocation took {[got.get(name, 'over 600') for name in trucks]} s")
+took = {loss: sorted(got.get(name, 600) for name, own in zip(trucks, LOSSES) if own == loss) for loss in LOSSES}
+is_in_time = all(5 * sum(one < 60 for one in secs) >= 3 * len(secs) for secs in took.values())
+done(len(got) == len(trucks) and is_in_time, f"by loss, the revocation took {took} s")

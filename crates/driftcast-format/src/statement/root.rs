@@ -16,9 +16,8 @@ use crate::{ClassName, MAX_CLASSES, Timestamp, encoding, hash};
 /// The highest difficulty of a stamp. Above it, no 32-bit nonce may give one.
 pub const MAX_STAMP_BITS: u8 = 27;
 const MAX_KEYS: usize = 16;
-/// The ids of a root's fields. They are optional, since a device that skips them still accepts the same releases.
+/// The id of a root's only field. It is optional, since a device that skips it still accepts the same releases.
 const HOLDERS: u32 = 0;
-const REVOKES: u32 = 2;
 
 /// The terms of one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,13 +64,12 @@ impl RootBody {
         Some((place, listed.key, listed.panel()?))
     }
 
-    fn fields(&self, revokes: bool) -> Vec<u8> {
+    fn fields(&self) -> Vec<u8> {
         let is_implied = |it: &ReleaseKey| *it == ReleaseKey::new(it.key, it.classes.clone());
         let stated = (0..=u8::MAX).zip(&self.release_keys).filter(|(_, listed)| !is_implied(listed));
         let holders: Vec<_> = stated.map(|(place, listed)| (place, &listed.holder)).collect();
         let (mut bytes, mut fields) = (Vec::new(), Fields::default());
         fields.put(HOLDERS, Some(holders).filter(|holders| !holders.is_empty()));
-        fields.put(REVOKES, revokes.then_some(()));
         fields.write(&mut bytes);
         bytes
     }
@@ -92,18 +90,7 @@ pub struct RootDraft {
 impl RootDraft {
     /// A draft with no signature yet.
     pub fn new(body: RootBody) -> Self {
-        Self { fields: body.fields(false), body, endorsements: Vec::new() }
-    }
-
-    /// As [`Self::new`], for a root that revokes the keys which it drops. It says so only if it has a delegate to tell,
-    /// since earlier programs cannot endorse a root with fields.
-    pub fn revoking(body: RootBody) -> Self {
-        Self { fields: body.fields(body.release_keys.iter().any(ReleaseKey::is_delegated)), ..Self::new(body) }
-    }
-
-    /// Whether it says that it [revokes](Self::revoking).
-    pub(super) fn revokes(&self) -> bool {
-        Fields::read(FORMAT, &self.fields).is_ok_and(|mut fields| fields.take(REVOKES) == Ok(Some(())))
+        Self { fields: body.fields(), body, endorsements: Vec::new() }
     }
 
     /// The root's tail. Serialising a draft leaves it out.

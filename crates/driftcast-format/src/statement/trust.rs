@@ -110,11 +110,6 @@ impl Trust {
         self.bodies.get((epoch as usize).wrapping_sub(1)).ok_or(StatementError::UnknownEpoch(epoch))
     }
 
-    /// The epochs whose roots say that they [revoke](RootDraft::revoking) the keys which they drop.
-    pub fn stated_revocations(&self) -> impl Iterator<Item = u32> {
-        self.statements.iter().flat_map(RootDraft::open).filter(RootDraft::revokes).map(|root| root.body.epoch)
-    }
-
     /// Whether this chain is `start` or goes on from it. A root may have been stamped or sealed more than once.
     pub fn continues(&self, start: &Self) -> bool {
         self.fleet == start.fleet && self.bodies.starts_with(&start.bodies)

@@ -69,6 +69,11 @@ fn above_revoked_keys(machine: &Machine, ledger: &Ledger, class: &ClassName, key
         let mut spared = listed.filter(|it| it.allows(class) && routine::outlasted(trust, it.key, class, *epoch));
         spared.all(|it| it.key == key && knows_own)
     };
-    let revocations = trust.stated_revocations().chain(state.revocations.iter().copied());
-    revocations.filter(spares_no_other).max().map_or(Version::NONE, |epoch| Version::new(epoch, 0))
+    state
+        .revocations
+        .iter()
+        .copied()
+        .filter(spares_no_other)
+        .max()
+        .map_or(Version::NONE, |epoch| Version::new(epoch, 0))
 }

@@ -122,9 +122,7 @@ impl Proposal {
         self.revokes().then_some(Revocation { overrule: self.overrule, trusted })
     }
 
-    /// It changes what is signed, so it comes before any signature.
     pub(crate) fn revoke(&mut self, Revocation { overrule, trusted }: Revocation) {
-        self.draft = RootDraft::revoking(self.body().clone());
         (self.overrule, self.terms.trusted) = (overrule, Some(trusted));
     }
 

@@ -125,7 +125,7 @@ fn a_delegates_rollback_gives_way_to_an_older_revocation_and_is_named_by_its_lin
 }
 
 #[test]
-fn a_delegates_rollback_replaces_an_unheard_urgent_release_only_if_no_key_that_was_spared_can_have_signed_it() {
+fn a_delegates_rollback_replaces_no_unheard_urgent_release_whatever_roots_have_followed_it() {
     fn replaces<const DELEGATES: usize>(change: &Change) -> bool {
         let ((rig, delegates), [good, unheard, later]) = (delegating::<DELEGATES>(), versions());
         let good = delegates[0].publish_urgent("list", &good);
@@ -140,6 +140,6 @@ fn a_delegates_rollback_replaces_an_unheard_urgent_release_only_if_no_key_that_w
         assert!(!back.may_follow(&later));
         back.may_follow(&unheard)
     }
-    assert!(replaces::<1>(&revocation()));
+    assert!(!replaces::<1>(&revocation()));
     assert!(!replaces::<1>(&Change::default()) && !replaces::<2>(&revocation()));
 }
