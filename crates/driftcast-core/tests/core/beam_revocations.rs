@@ -294,6 +294,31 @@ fn an_old_bundle_that_is_made_urgent_beside_another_revocation_goes_before_routi
     assert!(old_bundle_made_urgent_arrives(true), "an open bug");
 }
 
+#[test]
+fn the_last_step_of_an_old_bundle_that_is_made_urgent_goes_before_its_earlier_ones() {
+    let mut sky = Sky::new(BEAMS[0]);
+    let mut old = sky.signer.whole("list", &noise(0, 300_000), false);
+    for seed in 1..=8 {
+        sky.truck.node.import(sky.truck.now, old.parcel());
+        sky.truck.pass(SECOND);
+        // Each step is a segment of its own, and the last is the longest.
+        sky.signer.whole("list", &old.bundle, false);
+        let next = sky.signer.step("list", &[old.bundle, noise(seed, 30_000 + 100 * seed as usize)].concat(), false);
+        old.payloads.push(next.payloads[1].clone());
+        let segments = old.payloads[1..].iter().map(|it| it.0).collect();
+        let delivery = Delivery { segments, recent_bytes: Some(0), ..old.release.delivery.clone() };
+        old = sky.signer.sign_body(ReleaseBody { delivery, ..(*next.release).clone() }, &next.bundle, old.payloads);
+    }
+    sky.wait(3 * 24 * 60);
+    sky.publish("tolls", 110_000, false);
+    let again = sky.signer.decide(&old, true);
+    let again = sky.give(again);
+    sky.age(0);
+    let mut truck = std::mem::replace(&mut sky.truck, listener(&sky.signer));
+    play(&mut truck, &sky.listen(600), 0.2);
+    assert!(truck.has(&again));
+}
+
 fn old_bundle_made_urgent_arrives(is_other_urgent: bool) -> bool {
     let mut sky = Sky::new(BEAMS[0]);
     let old = sky.publish("list", 100_000, false);

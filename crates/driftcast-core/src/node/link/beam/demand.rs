@@ -321,8 +321,11 @@ impl<'a> DemandBuilder<'a> {
         for spec in release.payloads().take(release.segments.len() + usize::from(!release.opens_with_checkpoint)) {
             // This payload's part in the last bytes of the release.
             let part = |bytes: u64| bytes.saturating_sub(newer_bytes).min(spec.len);
-            let stranded_bytes =
-                if strands != Strands::No && release.whole().any(|it| it == spec) { spec.len } else { 0 };
+            // Whoever lacks an old bundle lacks its newest payload, and the earlier ones are of no use without that.
+            let goes_first = is_old_bundle && newer_bytes == 0;
+            let stranded = if goes_first { Group { claim: age.map(Claim::Own), ..stranded } } else { stranded };
+            let is_of_whole = strands != Strands::No && release.whole().any(|it| it == spec);
+            let stranded_bytes = if goes_first || is_of_whole { spec.len } else { 0 };
             let groups = [
                 Group { bytes: part(typical_bytes), ..typical },
                 Group { bytes: part(recent_bytes(release)), ..recent },
