@@ -196,6 +196,11 @@ impl Gaps {
         self.named.iter().all(Gap::is_only_stage) && self.rest == Rest::Newest
     }
 
+    /// Whether they are all that an issuer's node tells.
+    pub fn is_issuers(&self) -> bool {
+        self.named == [ISSUER]
+    }
+
     /// Whether a release has failed the device's check.
     pub fn has_rejection(&self) -> bool {
         self.named.iter().any(Gap::is_rejection)
@@ -281,7 +286,7 @@ impl Claim {
 
     /// Takes the gaps that a guest has told.
     pub fn hear_gaps(&mut self, gaps: Gaps) {
-        self.is_issuers = gaps.named == [ISSUER];
+        self.is_issuers = gaps.is_issuers();
         (self.gaps, self.has_told, self.is_inferred) = (gaps, true, false);
     }
 

@@ -22,10 +22,11 @@ impl Teller {
     }
 
     /// `Some` if the gateway should soon be told, with whether that presses: a rejection, or the end of the last gap.
+    /// An issuer's answer presses too, since it passes for a truck that has everything until then.
     pub fn news(&self, gaps: impl FnOnce() -> Gaps) -> Option<bool> {
         let told = self.sent.as_ref().or(self.heard.as_ref());
         let gaps = self.is_counted.then(gaps).filter(|gaps| told != Some(gaps))?;
-        Some(gaps.has_rejection() || (gaps.is_current() && !self.is_owed))
+        Some(gaps.has_rejection() || gaps.is_issuers() || (gaps.is_current() && !self.is_owed))
     }
 
     /// What to tell with the keepalive that is being sent.
@@ -81,5 +82,16 @@ mod tests {
             teller.hear_reply(asks);
             assert_eq!((teller.news(gaps), teller.send(gaps).is_some()), (None, asks));
         }
+    }
+
+    #[test]
+    fn an_issuer_answers_the_first_question_at_once_and_no_later_one() {
+        let (mut teller, gaps) = (Teller::default(), || Gaps::take(&mut &[1, 0, 0, 0, 0, 0, 1, 2][..]).unwrap());
+        assert!(gaps().is_issuers());
+        teller.hear_reply(true);
+        assert_eq!((teller.news(gaps), teller.news(Gaps::default)), (Some(true), Some(false)));
+        teller.send(gaps);
+        teller.hear_reply(true);
+        assert_eq!(teller.news(gaps), None);
     }
 }
