@@ -9,5 +9,5 @@ Script: `proposal_gets_past_a_second_restore`.
 - **Fix.** Each sealed part holds a hash of all the terms. A lost spare counts as a new restore for an issuer without a bucket, as it did for one with a bucket.
 - **Test.** The script, which tries both backups, with and without the edit.
 - **Wrong guess.** That it took a carrier. The script first missed the second cause, since `issuer status` does not record a restore.
-- **Cost.** None.
+- **Cost.** The spare must last [from `--propose` until `submit`](fleeting-spare-stops-submit.md).
 - **What is left.** A proposal with no sealed part, as from c853730, can still be edited. After eight restores that nothing has followed, the last stands for the next.

@@ -11,3 +11,4 @@ Script: `unsubmitted_proposal_becomes_active`.
 - **Wrong guess.** That no present key would do, since none works both in a token and after a rotation. A key that is derived from a signature does.
 - **Cost.** After a rotation, only the machine that made a proposal can submit it. A file that c853730 wrote needs `approve --unsealed`.
   [The design](../sealed-approvals.md#costs) lists the rest.
+- **A weak test.** The script took the head's last 64 bytes for the signature, so once fields followed those, it held even with `--unsealed`. It now looks for the signature anywhere.

@@ -20,6 +20,14 @@ macro_rules! eprintln {
     };
 }
 
+/// Takes the place of the standard macro, which panics on a full or closed log. It is for lines that only tell what a
+/// command has done, where the exit status is the answer.
+macro_rules! println {
+    ($($message:tt)+) => {{
+        let _ = std::io::Write::write_all(&mut std::io::stdout(), (format!($($message)+) + "\n").as_bytes());
+    }};
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -20,8 +20,8 @@ rest, payloads = Reader(proposal.payloads), []
 while is_some := rest.read(1):
     if is_some[0]:
         payloads.append(sized(rest.sized()) + listed([sized(cap) for cap in rest.listed(rest.sized)]))
-for signer in range(0 if CONTROL else 2):
-    head = bytes([2 * 16 + 2, signer]) + proposal.signature + proposal.body
+for signer, signature in itertools.product(range(0 if CONTROL else 2), proposal.signatures):
+    head = bytes([2 * 16 + 2, signer]) + signature + proposal.body
     nonce = next(it for it in (n.to_bytes(4, "big") for n in itertools.count()) if sha(sha(head) + it)[0] == 0)
     parcel = b"driftcast parcel\n\x01" + listed([listed([sized(nonce + head)])]) + listed(payloads)
     open("parcel", "wb").write(parcel + sha(parcel))

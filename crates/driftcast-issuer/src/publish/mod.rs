@@ -84,6 +84,11 @@ pub enum Content {
 }
 
 impl Content {
+    /// Whether it is a promotion or a halt, which takes its bundle from the release before it.
+    fn is_step(&self) -> bool {
+        matches!(self, Self::Promotion(_) | Self::General)
+    }
+
     /// What the log calls a decision for it.
     pub fn kind(&self) -> LineKind {
         if matches!(self, Self::Earlier(_) | Self::Named(_) | Self::General) {
@@ -225,7 +230,7 @@ pub(crate) fn decide(
         let key = signing::release_key(machine, &ledger.trust, class)?;
         let basis = basis(machine, &ledger, class, signer, decision, now, past)?;
         // A bundle that is taken over from the store may be a thief's, whoever signs it next.
-        let takes_over = basis.terms.is_some() || matches!(decision.content, Content::Promotion(_) | Content::General);
+        let takes_over = basis.terms.is_some() || decision.content.is_step();
         is_authored = !takes_over || ledger.own(class).is_none_or(|(_, own)| authorship::is_made_here(machine, own));
         let Draft { publication, files, .. } = match draft.take().filter(|draft| draft.basis == basis) {
             Some(same) => {
@@ -247,6 +252,9 @@ pub(crate) fn decide(
         let entry = Entry::new(&publication.release, files.clone());
         state.classes.entry(class.clone()).or_default().add(entry, Source::Log);
         state.restores.note_publication(&publication.release);
+        if let Some((old, _)) = ledger.offered(class).filter(|_| decision.content.is_step()) {
+            state.restores.carry_set_back(&old.mark, &publication.release);
+        }
         Ok(publication.clone())
     });
     if let Err(IssuerError::Superseded { .. }) = publication {

@@ -144,7 +144,10 @@ fn check(machine: &Machine, ledger: &Ledger, proposal: &ReleaseProposal, release
     if restores.may_lack_release(class)
         && !(proposal.is_blind() && proposal.terms.restores.is_superset(&restores.found))
     {
-        return stale("this issuer has been restored, and may have forgotten a later decision. Propose it again");
+        return stale(
+            "this issuer has been restored or has lost its floor, and may have forgotten a later decision. Propose it \
+             again, and keep the floor's directory until it is submitted",
+        );
     }
     let signer = super::admit(machine, ledger, class)?;
     let content = if release.retires { Content::Nothing } else { Content::Bundle(proposal.bundle().clone()) };

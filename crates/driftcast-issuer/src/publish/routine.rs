@@ -65,8 +65,7 @@ fn buries_lost_revocation(machine: &Machine, ledger: &Ledger, class: &ClassName,
     let Some((entry, own)) = ledger.offered(class) else { return Ok(false) };
     let set_back = ledger.state.restores.set_back.get(class).filter(|it| it.decision == entry.mark.id().version);
     let Some(set_back) = set_back else { return Ok(false) };
-    // A promotion or a halt takes its bundle from that very release.
-    let is_other = !matches!(content, Content::Promotion(_) | Content::General) && !keeps(content, own);
+    let is_other = !content.is_step() && !keeps(content, own);
     Ok(is_other && (set_back.has_older_catalog || own.retires || !has_payloads(machine, entry, own)?))
 }
 

@@ -10,6 +10,8 @@ use driftcast_format::statement::ReleaseBody;
 use driftcast_format::{ClassName, Version};
 use serde::{Deserialize, Serialize};
 
+use crate::history::Mark;
+
 /// A spare that cannot be written is found lost at every read.
 const MAX_UNANSWERED: usize = 8;
 
@@ -79,6 +81,13 @@ impl Restores {
     pub fn note_set_back(&mut self, class: ClassName, set_back: SetBack) {
         let known = self.set_back.entry(class).or_default();
         *known = set_back.max(*known);
+    }
+
+    /// `new` only takes over a bundle of `old`, so it is no sign that a job's file has been brought up to date.
+    pub fn carry_set_back(&mut self, old: &Mark, new: &ReleaseBody) {
+        if let Some(&set_back) = self.set_back.get(&new.class).filter(|it| it.decision == old.id().version) {
+            self.note_set_back(new.class.clone(), SetBack { decision: Mark::from(new).id().version, ..set_back });
+        }
     }
 
     pub fn resume(&mut self) {

@@ -239,7 +239,10 @@ pub(crate) fn carry_over(
             Err(IssuerError::NeedsApproval { .. } | IssuerError::UnlistedClass(_)) => {
                 candidate.fate = Fate::NeedsApproval
             }
-            record => records.push(record?),
+            record => {
+                records.push(record?);
+                state.restores.carry_set_back(&entry.mark, &body);
+            }
         }
     }
     Ok((candidates, records))
