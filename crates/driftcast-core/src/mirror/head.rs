@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::STATEMENTS;
 use crate::payload::PayloadSpec;
-use crate::statement::{FleetId, Release, Statement, Trust};
+use crate::statement::{FleetId, Heartbeat, Release, Statement, Trust};
 use crate::{ClassId, Version, encoding, hash};
 
 /// The most that a head, the heartbeats or a statement's file may have. It is room for three releases of each of 256
@@ -184,6 +184,11 @@ impl Heartbeats {
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, FormatError> {
         let statements: Vec<_> = read(HEARTBEATS_MAGIC, bytes)?;
         (statements.len() <= Self::MOST).then_some(Self(statements)).ok_or(FormatError::Damaged)
+    }
+
+    /// The issuer's, if it is genuine.
+    pub fn of_issuer(&self, trust: &Trust) -> Option<Heartbeat> {
+        self.0.iter().find_map(|statement| trust.verify_heartbeat(statement).ok())
     }
 
     /// The heartbeats' file.

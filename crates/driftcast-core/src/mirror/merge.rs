@@ -21,7 +21,7 @@ pub fn merge_releases(
     offered: &[Release],
     is_given: impl Fn(&PayloadSpec) -> bool,
 ) -> Vec<Release> {
-    let heartbeat = heartbeats.0.iter().find_map(|statement| trust.verify_heartbeat(statement).ok());
+    let heartbeat = heartbeats.of_issuer(trust);
     let is_disputed = |release: &Release| {
         heartbeat.as_ref().and_then(|it| it.listing(release.class.id())).is_some_and(|listed| listed.disputes(release))
     };

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail};
-use driftcast_core::mirror::{Entry, Head, MAX_FILE_BYTES, StatementFile};
-use driftcast_core::statement::{Release, Statement, Trust};
+use driftcast_core::Version;
+use driftcast_core::mirror::{Entry, Head, Heartbeats, MAX_FILE_BYTES, StatementFile};
+use driftcast_core::statement::{Heartbeat, Listing, Release, Statement, Trust};
 
 use super::site::Site;
 
@@ -12,8 +13,17 @@ pub struct Stored {
     /// The node's roots, and any later ones that another writer has left.
     pub trust: Trust,
     pub releases: Vec<Release>,
-    /// The entries whose statements may be there and sound, each with why it could not be read.
-    unread: Vec<(Entry, String)>,
+    unread: Vec<Unread>,
+    /// The entries whose statements are missing or damaged.
+    lost: Vec<Entry>,
+}
+
+/// An entry that counts although its statement was not read.
+pub struct Unread {
+    pub entry: Entry,
+    /// The least version that may take its place.
+    least: Version,
+    pub cause: String,
 }
 
 impl Stored {
@@ -25,7 +35,7 @@ impl Stored {
         verified: &BTreeMap<StatementFile, Release>,
         files: &mut BTreeSet<String>,
     ) -> Result<Self> {
-        let mut stored = Self { trust: own.clone(), releases: Vec::new(), unread: Vec::new() };
+        let mut stored = Self { trust: own.clone(), releases: Vec::new(), unread: Vec::new(), lost: Vec::new() };
         let Some(head) = head else { return Ok(stored) };
         stored.trust = longest_chain(site, own, head)?;
         for entry in &head.releases {
@@ -33,22 +43,57 @@ impl Stored {
                 stored.releases.push(known.clone());
                 continue;
             }
-            match read(site, entry.file()).map(|found| found.map(|it| stored.trust.verify_release(&it))) {
+            let fall_back = || {
+                files.remove(&entry.file().path());
+                head.inline(entry.file()).cloned()
+            };
+            let found = read(site, entry.file()).map(|found| found.or_else(fall_back));
+            match found.map(|found| found.map(|it| stored.trust.verify_release(&it))) {
                 Ok(Some(Err(error))) if error.needs_upgrade() => bail!("another writer has a later program: {error}"),
                 Ok(Some(Ok(release))) => stored.releases.push(release),
-                Ok(_) => drop(files.remove(&entry.file().path())),
-                Err(error) => stored.unread.push((*entry, format!("{error:#}"))),
+                Ok(Some(Err(_))) => drop(files.remove(&entry.file().path())),
+                Ok(None) => stored.lost.push(*entry),
+                Err(error) => {
+                    stored.unread.push(Unread { entry: *entry, least: entry.version, cause: format!("{error:#}") })
+                }
             }
         }
         Ok(stored)
     }
 
+    /// Makes each lost entry count for its revocation, if something signed bears it out. A head is unsigned, so its word
+    /// alone could stop a class for good. `offered` gives the names under which delegated classes are listed.
+    pub fn keep_lost_revocations(&mut self, heartbeats: &Heartbeats, offered: &[Release]) {
+        let heartbeat = heartbeats.of_issuer(&self.trust);
+        let known = || offered.iter().chain(&self.releases);
+        for entry in self.lost.drain(..).filter(|entry| entry.urgent() != Version::NONE) {
+            // A heartbeat's counter can stand still while its listings do.
+            let is_later =
+                |it: &&Heartbeat| it.counter.max(Version::new(it.counter.epoch(), it.time.0)) >= entry.version;
+            let is_borne_out = match heartbeat.as_ref().filter(is_later) {
+                Some(heartbeat) => {
+                    let delegated = || heartbeat.least_listing(&known().find(|it| it.class.id() == entry.class)?.class);
+                    // An earlier issuer lists no urgent versions.
+                    let includes = |it: &Listing| it.urgent >= entry.urgent() || it.version == entry.version;
+                    heartbeat.listing(entry.class).or_else(delegated).is_some_and(includes)
+                }
+                // Its version is past, so the next heartbeat settles it, and any new revocation takes its place.
+                None => known().any(|it| it.version >= entry.version),
+            };
+            if is_borne_out {
+                let path = entry.file().path();
+                let cause = format!("it has lost {path}, which has a revocation that this machine lacks");
+                self.unread.push(Unread { entry, least: entry.urgent(), cause });
+            }
+        }
+    }
+
     /// The unread entries that none of `releases` is sure to include. Their classes must stay as they are.
-    pub fn unsurpassed(&self, releases: &[Release]) -> impl Iterator<Item = &(Entry, String)> {
-        let includes = |release: &Release, entry: &Entry| {
-            release.class.id() == entry.class && release.version >= entry.version && release.urgent >= entry.urgent()
+    pub fn unsurpassed(&self, releases: &[Release]) -> impl Iterator<Item = &Unread> {
+        let includes = |release: &Release, Unread { entry, least, .. }: &Unread| {
+            release.class.id() == entry.class && release.version >= *least && release.urgent >= entry.urgent()
         };
-        self.unread.iter().filter(move |(entry, _)| !releases.iter().any(|release| includes(release, entry)))
+        self.unread.iter().filter(move |unread| !releases.iter().any(|release| includes(release, unread)))
     }
 }
 

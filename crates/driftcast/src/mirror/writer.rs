@@ -131,13 +131,14 @@ impl Writer {
                 files
             }
         };
-        let stored = Stored::read(&mut *self.site, old.as_ref(), &offer.trust, &self.verified, &mut files)?;
-        let trust = &stored.trust;
+        let mut stored = Stored::read(&mut *self.site, old.as_ref(), &offer.trust, &self.verified, &mut files)?;
         // If they cannot be read they are written again, and every other writer then adds its own.
         let old_heartbeats = self.site.get(HEARTBEATS, MAX_FILE_BYTES).ok().flatten();
         let old_heartbeats = old_heartbeats.and_then(|bytes| Heartbeats::from_bytes(&bytes).ok());
         let known = offer.heartbeats.iter().chain(old_heartbeats.iter().flat_map(|old| &old.0));
-        let heartbeats = merge_heartbeats(trust, known.cloned());
+        let heartbeats = merge_heartbeats(&stored.trust, known.cloned());
+        stored.keep_lost_revocations(&heartbeats, &offer.releases);
+        let trust = &stored.trust;
 
         let will_give = |spec: &PayloadSpec| offer.payloads.contains_key(&spec.id) || has(&files, spec);
         let intended = merge_releases(trust, &heartbeats, &stored.releases, &offer.releases, will_give);
@@ -156,8 +157,8 @@ impl Writer {
             self.site.put(HEARTBEATS, heartbeats.to_bytes().into())?;
         }
         let mut head = Head::new(trust, &releases, |spec| has(&files, spec));
-        for (entry, _) in stored.unsurpassed(&releases) {
-            old.iter().for_each(|old| head.keep_class(entry.class, old));
+        for unread in stored.unsurpassed(&releases) {
+            old.iter().for_each(|old| head.keep_class(unread.entry.class, old));
         }
         // A server that has just started would otherwise wake its devices with one partial head after another.
         let is_whole = !heartbeats.0.is_empty()
@@ -178,7 +179,7 @@ impl Writer {
             self.mend_damage(offer, statements, &releases)?;
         }
         self.files = (!is_written).then_some(files);
-        let unread = stored.unsurpassed(&releases).next().map(|(_, cause)| cause.clone());
+        let unread = stored.unsurpassed(&releases).next().map(|unread| unread.cause.clone());
         let unswept = swept.err().map(|error| format!("{error:#}"));
         self.shortfall = unread.or(self.left_out(offer, trust, &intended)).or(unswept);
         Ok(match (is_written, ripe.len() == offer.releases.len() && self.left_out_at.is_none()) {

@@ -53,23 +53,26 @@ impl Bundles {
             Err(error) => return Ok(text(StatusCode::NOT_FOUND, &format!("{error}"))),
         };
         let held = headers.typed_get::<IfNoneMatch>();
-        let holds = |tag: &str| held.as_ref().is_some_and(|held| !held.precondition_passes(&etag(tag)));
+        let names_any = held.is_some();
+        let holds = move |tag: &str| held.as_ref().is_some_and(|held| !held.precondition_passes(&etag(tag)));
         let wait = preferred_wait(headers);
-        let request = Request { holds: held.is_some().then_some(&holds) };
+        let request = Request { holds: names_any.then_some(&holds) };
         // Only OPA is given a retirement's empty bundle. Other clients would take that for content.
         let opa = preferences(headers).any(|preference| preference.starts_with("modes=")).then_some(&self.opa);
         let is_served = |active: &Active| active.sha256.is_some() || opa.is_some();
         let (mut changes, mut unheard) = (self.device.active.clone(), opa);
         let current = changes.borrow().get(&class).cloned();
         // Any other client that names a bundle learns of its removal by a 404.
-        let was_gone = held.is_some() && current.as_ref().is_some_and(|current| !is_served(current));
-        let is_news =
-            |active: &Active| if is_served(active) { !request.has(active) } else { held.is_some() && !was_gone };
+        let was_gone = names_any && current.as_ref().is_some_and(|current| !is_served(current));
+        let is_news = |active: &Active| if is_served(active) { !request.has(active) } else { names_any && !was_gone };
         let deadline = Instant::now() + if was_gone { wait.min(GONE_WAIT) } else { wait };
-        if let Some(current) = current
-            && let Some(opa) = unheard.take()
-        {
-            opa.hear(&class, &request, &current).await;
+        match (current, opa) {
+            (Some(current), Some(opa)) => {
+                unheard = None;
+                opa.hear(&class, &request, &current).await;
+            }
+            (None, Some(opa)) => opa.hear_early(&class, Box::new(holds.clone())),
+            (_, None) => {}
         }
         loop {
             // OPA asks again the moment it has a 304, so a reply without news waits out the whole time.

@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 use std::fs;
 
+use driftcast_core::mirror::Heartbeats;
+
 use super::rig::{Rig, Truck, head, list, wait_for_release};
 use super::web::Web;
 use crate::support::{Fleet, Process, fails, noise, succeeds, wait_until};
@@ -68,6 +70,66 @@ fn a_damaged_or_emptied_mirror_is_made_again_beside_a_stray_file() {
     wait_for_release(&rig.dir, first);
     assert!(rig.dir.join("robots.txt").exists());
     rig.truck("truck", &[&rig.web.link()]).device.wait_for("list", &list(1_000, 0));
+}
+
+#[test]
+fn a_writer_that_lacks_a_deleted_revocation_keeps_its_entry_until_it_has_one() {
+    for (is_in_head, has_heartbeat) in [(true, false), (false, true), (false, false)] {
+        let fleet = Fleet::new();
+        let (dir, gateway) = (fleet.path("mirror"), fleet.device("gateway"));
+        let carry = |to: &crate::support::Device| {
+            succeeds(fleet.issuer("export").arg(fleet.path("parcel")));
+            succeeds(to.command("import").arg(fleet.path("parcel")));
+        };
+        fleet.publish("list", b"allow 17");
+        carry(&gateway);
+        let version = fleet.publish_with("list", b"deny 17", &["--urgent"]);
+        // The head has a copy of the highest release.
+        let (mut highest, mut seeds) = (version, 0..);
+        while !is_in_head && highest <= version {
+            highest = fleet.publish("maps", &noise(100, seeds.next().unwrap()));
+        }
+        let issuer = Process::spawn(fleet.issuer("run").arg("--mirror").arg(&dir), fleet.path("issuer.log"));
+        [version, highest].into_iter().for_each(|version| wait_for_release(&dir, version));
+        let heartbeats = || Heartbeats::from_bytes(&fs::read(dir.join("heartbeats")).unwrap()).unwrap().0;
+        wait_until("the mirror has a heartbeat", || !heartbeats().is_empty());
+        issuer.stop();
+        let entries = || head(&dir).unwrap().releases;
+        let entry = entries().into_iter().find(|entry| entry.urgent().0 == version).unwrap();
+        let path = dir.join(entry.file().path());
+        fs::remove_file(&path).unwrap();
+        if !has_heartbeat {
+            fs::remove_file(dir.join("heartbeats")).unwrap();
+        }
+
+        let gateway = Truck::start(gateway, NO_LINKS, |command| _ = command.arg("--mirror").arg(&dir));
+        match is_in_head {
+            true => wait_until("the file is back", || path.exists()),
+            false => gateway.wait_for_problem("a revocation that this machine lacks"),
+        }
+        assert!(entries().contains(&entry));
+        let next = fleet.publish_with("list", b"deny 17, 18", &["--urgent"]);
+        carry(&gateway.device);
+        wait_for_release(&dir, next);
+        gateway.wait_until_well();
+    }
+}
+
+#[test]
+fn an_entry_that_nobody_signed_stops_no_class() {
+    for ahead in [1, 100_000_000] {
+        let Rig { issuer, dir, fleet, .. } = Rig::new();
+        let version = fleet.publish_with("list", b"deny 17", &["--urgent"]);
+        wait_for_release(&dir, version);
+        issuer.stop();
+        let mut damaged = head(&dir).unwrap();
+        damaged.releases[0].version.0 += ahead;
+        fs::write(dir.join("head"), damaged.to_bytes()).unwrap();
+        let routine = fleet.publish("list", b"deny 17, 18");
+        let _issuer = Process::spawn(fleet.issuer("run").arg("--mirror").arg(&dir), fleet.path("second.log"));
+        wait_until("the entry is gone", || !head(&dir).unwrap().releases.contains(&damaged.releases[0]));
+        wait_for_release(&dir, routine);
+    }
 }
 
 #[test]

@@ -72,6 +72,30 @@ fn a_long_poll_waits_out_its_time_and_ends_early_only_for_news() {
 }
 
 #[test]
+fn what_opa_showed_while_a_class_had_no_bundle_counts_once_it_has_one() {
+    let rig = Rig::new();
+    let ask = |class: &str, held: &[u8]| {
+        rig.get(&format!("/bundles/{class}"), &[("if-none-match", &etag(held)), ("prefer", "modes=snapshot")]).status()
+    };
+    let record = |class: &str| rig.device.data.join(format!("opa/{class}@seen"));
+    let is_noted =
+        |class: &str, bundle: &[u8]| fs::read_to_string(record(class)).is_ok_and(|it| it.contains(&etag(bundle)));
+    let daemon = rig.start(&[]);
+    rig.deliver("policy", b"old");
+    wait_until("OPA has the bundle", || ask("policy", b"old") == 304);
+    wait_until("that is noted", || is_noted("policy", b"old"));
+    daemon.stop();
+    // As after a restore: each class has an old record, and no bundle.
+    ["current", "stale"].into_iter().for_each(|class| _ = fs::copy(record("policy"), record(class)).unwrap());
+
+    let _daemon = rig.start(&[]);
+    assert_eq!([ask("current", b"new"), ask("stale", b"new"), ask("stale", b"old")], [404; 3]);
+    ["current", "stale"].into_iter().for_each(|class| _ = rig.deliver(class, b"new"));
+    wait_until("the request is noted", || is_noted("current", b"new"));
+    wait_until("only the stale one is behind", || rig.status()["opa_faults"] == serde_json::json!({"stale": "behind"}));
+}
+
+#[test]
 fn etag_and_bytes_belong_together_and_never_go_back_while_versions_change() {
     let rig = Rig::new();
     let _daemon = rig.start(&[]);

@@ -30,12 +30,17 @@ use crate::services::{Active, Device};
 /// How often time limits are looked at, and a record that could not be saved is tried again.
 const REVIEW_PERIOD: Duration = Duration::from_secs(10);
 
+/// Whether a request named an ETag.
+type Holds = Box<dyn Fn(&str) -> bool + Send + Sync>;
+
 pub(super) struct Opa {
     device: Device,
     workers: Workers,
     dialogues: Mutex<BTreeMap<ClassName, Dialogue>>,
     /// The hash of each class's bundle that was last read, and whether it names roots.
     read: Mutex<BTreeMap<ClassName, (String, bool)>>,
+    /// OPA's last request for each class that has a record and no bundle yet.
+    early: Mutex<BTreeMap<ClassName, Holds>>,
     has_news: Notify,
 }
 
@@ -44,15 +49,36 @@ impl Opa {
         let saved = record::read_all(&device.data);
         let dialogues = saved.iter().map(|(class, it)| (class.clone(), Dialogue::new(it.clone(), Instant::now())));
         let dialogues = Mutex::new(dialogues.collect());
-        let opa = Arc::new(Self { device, workers, dialogues, read: Mutex::default(), has_news: Notify::new() });
+        let (read, early) = Default::default();
+        let opa = Arc::new(Self { device, workers, dialogues, read, early, has_news: Notify::new() });
         opa.review();
         tokio::spawn(opa.clone().keep_up(saved));
         opa
     }
 
     pub async fn hear(&self, class: &ClassName, request: &Request<'_>, active: &Active) {
+        locked(&self.early).remove(class);
         let has_roots = self.has_roots(class, active).await;
         self.with(class, active, |dialogue| dialogue.hear(request, active, has_roots, Instant::now()));
+    }
+
+    /// Keeps a request until its class has a bundle. If OPA has that very one, it may not ask again for a long time.
+    pub fn hear_early(&self, class: &ClassName, holds: Holds) {
+        if locked(&self.dialogues).contains_key(class) {
+            locked(&self.early).insert(class.clone(), holds);
+            self.has_news.notify_one();
+        }
+    }
+
+    async fn catch_up(&self) {
+        let all = self.device.active.borrow().clone();
+        for (class, active) in all.iter() {
+            let Some(holds) = locked(&self.early).remove(class) else { continue };
+            let request = Request { holds: Some(&*holds) };
+            if request.has(active) {
+                self.hear(class, &request, active).await;
+            }
+        }
     }
 
     /// Notes that OPA is given the `active` bundle.
@@ -112,6 +138,7 @@ impl Opa {
                 () = self.has_news.notified() => {}
                 () = tokio::time::sleep(REVIEW_PERIOD), if is_in_use => {}
             }
+            self.catch_up().await;
             self.review();
             let outcome = self.save(&mut saved).await;
             if let (Err(error), false) = (&outcome, has_failed) {
