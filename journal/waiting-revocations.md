@@ -15,3 +15,13 @@ People carry `next-root` away and copy other files over it, so it cannot be the 
 A command that is paused just before it removes a file can remove that one late. The other file then still has the revocation.
 
 There is no copy if the disk had no room for it, or if an earlier program proposed the revocation. `next-root` is then the only record, as before.
+
+## Giving one up in a bucket
+
+Replicas merge by union, so a withdrawal is an entry of its own. It names the revocation by its epoch and the start of its heartbeat key.
+
+| How a machine knows that it may withdraw one | Result |
+|---|---|
+| It has the root's new keys | People copy keys to the other machines, which could then rotate past the revocation |
+| The state names the machine | A directory that is restored from before the revocation would give it up unasked |
+| An empty file in the directory | Chosen. It takes no block, and a restore loses it with the proposal |

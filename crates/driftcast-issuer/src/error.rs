@@ -275,6 +275,11 @@ impl IssuerError {
         matches!(self, Self::Io { cause, .. } if matches!(cause.kind(), StorageFull | QuotaExceeded))
     }
 
+    /// What went wrong, whether or not the change was saved.
+    pub(crate) fn reason(&self) -> &Self {
+        if let Self::Unfinished(cause) = self { cause } else { self }
+    }
+
     /// For a change of which nobody needs to know whether it was saved.
     pub(crate) fn into_cause(self) -> Self {
         match self {

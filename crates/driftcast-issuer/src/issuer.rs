@@ -439,7 +439,7 @@ impl Issuer {
         now: Timestamp,
         entropy: Entropy<'_>,
     ) -> Result<Proposal> {
-        rotate::propose(&self.0, change, root_keys, now, entropy).inspect(|it| waiting::announce(&self.0, it))
+        rotate::propose(&self.0, change, root_keys, now, entropy)
     }
 
     /// Moves to a sealed root. The root and the releases signed under it are committed together.
@@ -457,7 +457,14 @@ impl Issuer {
     }
 
     fn put_in_force(&self, proposal: &Proposal, unheard: bool) -> Result<Rotation> {
-        let rotation = rotate::accept(&self.0, proposal, unheard)?;
+        let rotation = match rotate::accept(&self.0, proposal, unheard) {
+            Err(first) if first.reason().is_full_disk() && waiting::make_room(&self.0) => {
+                // The root is stale if the first try was saved all the same.
+                let is_stale = |error: &IssuerError| matches!(error, IssuerError::StaleProposal { .. });
+                rotate::accept(&self.0, proposal, unheard).map_err(|error| if is_stale(&error) { first } else { error })
+            }
+            accepted => accepted,
+        }?;
         // Whoever next writes to the store dates what this leaves undated.
         let _ = self.0.cached().and_then(|state| arrivals::conclude(&self.0, &arrivals::undated(&state), || Ok(())));
         Ok(rotation)

@@ -26,4 +26,9 @@ share_keys("B", "A")
 status = run("issuer status A")
 must("issuer export A parcel"), run("device import truck parcel")
 got = active("truck")
-done(status.returncode != 0 or got == b"deny 17", f"status exits with {status.returncode} and says {status.stderr!r}; the truck runs {got}")
+again = run("issuer revoke A --overrule --key root.key")
+is_answered = "epoch 3" in again.stdout and "took the place" not in run("issuer status A").stderr
+done(
+    (status.returncode != 0 or got == b"deny 17") and is_answered,
+    f"status exits with {status.returncode} and says {status.stderr!r}; the truck runs {got}; revoking again ends it: {is_answered}",
+)

@@ -7,11 +7,17 @@ import glob
 import os
 import shutil
 
-from rigs.bucket import CONTROL, done, init, last, must, need, run
+from rigs.bucket import CONTROL, done, init, join, last, must, need, run
 
 must("issuer init A --stamp-bits 8") if CONTROL else init()
 shutil.move(*glob.glob("A/keys/root*"), "root.key")
 need("nothing is revoked" in run("issuer revoke A").stderr, "the revocation does not wait for signatures")
+CONTROL or join("B")
+is_guarded = CONTROL or "has proposed a revocation" in run("issuer rotate B --key root.key").stderr
 os.remove("A/next-root"), os.remove("A/waiting-revocation")
 result = run("issuer rotate A --key root.key")
-done(result.returncode == 0, f"rotate exits with {result.returncode}: {last(result)}")
+warns = [name for name in ("A" if CONTROL else "AB") if "revocation" in run(f"issuer status {name}").stderr]
+done(
+    is_guarded and result.returncode == 0 and not warns,
+    f"B is refused: {is_guarded}; rotate exits with {result.returncode}: {last(result)}; status warns on {warns}",
+)

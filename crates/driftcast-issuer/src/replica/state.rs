@@ -39,9 +39,15 @@ pub(crate) struct State {
     /// The revocations in which the operator did not ask to overrule what the log may lack.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub plain_revocations: BTreeSet<u32>,
-    /// The epochs for which a machine of a shared store has proposed a revocation that had to wait for signatures.
+    /// Those in which the operator did. Earlier programs drop both lists, so a revocation may be in neither.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub proposed_revocations: BTreeSet<u32>,
+    pub overruling_revocations: BTreeSet<u32>,
+    /// The revocations that a machine of a shared store has proposed, and that had to wait for signatures.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub announced_revocations: BTreeSet<Announcement>,
+    /// Those of them that their machines have given up.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub withdrawn_revocations: BTreeSet<Announcement>,
     /// The epochs for which two different roots are known.
     pub twins: BTreeSet<u32>,
     /// The twin roots themselves, as far as they are known. Earlier programs kept only their epochs.
@@ -70,6 +76,14 @@ pub(crate) struct State {
     pub unchecked: Vec<Unchecked>,
     /// Where the state is kept now, if not here.
     pub moved_to: Option<String>,
+}
+
+/// Names a proposed revocation of keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Announcement {
+    pub epoch: u32,
+    /// The start of its new heartbeat key, which tells it from others of its epoch.
+    pub key: u32,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -191,13 +205,16 @@ impl State {
         for replica in [&mut merged, &mut other] {
             // The other's roots must not bear out a rotation that a thief wrote ahead, to hide a revocation.
             replica.rotations.retain(|at| *at as usize <= replica.roots.len());
-            replica.proposed_revocations.retain(|at| *at as usize <= replica.roots.len() + 1);
+            replica.overruling_revocations.retain(|at| *at as usize <= replica.roots.len());
+            replica.announced_revocations.retain(|it| it.epoch as usize <= replica.roots.len() + 1);
         }
         merged.extend_roots(&other.roots)?;
         merged.rotations.extend(other.rotations);
         merged.revocations.extend(other.revocations);
         merged.plain_revocations.extend(other.plain_revocations);
-        merged.proposed_revocations.extend(other.proposed_revocations);
+        merged.overruling_revocations.extend(other.overruling_revocations);
+        merged.announced_revocations.extend(other.announced_revocations);
+        merged.withdrawn_revocations.extend(other.withdrawn_revocations);
         merged.twins.extend(other.twins);
         merged.twin_roots.merge(other.twin_roots);
         merged.heartbeat = merged.heartbeat.max(other.heartbeat);
@@ -285,7 +302,8 @@ impl State {
         for epochs in [&mut self.rotations, &mut self.revocations, &mut self.plain_revocations, &mut self.twins] {
             epochs.retain(|at| *at <= epoch);
         }
-        self.proposed_revocations.retain(|at| *at <= epoch + 1);
+        self.overruling_revocations.retain(|at| *at <= epoch);
+        self.announced_revocations.retain(|it| it.epoch <= epoch + 1);
         self.twin_roots.abandoned_through = self.twin_roots.abandoned_through.min(epoch);
         self.heartbeat = Some(self.heartbeat).filter(|counter| counter.epoch() <= epoch).unwrap_or_default();
         self.shortcuts.drop_after(epoch);

@@ -1,5 +1,6 @@
 //! Changing the keys that the fleet trusts: a new root is proposed, signed by its holders and accepted.
 
+mod announcements;
 pub(crate) mod change;
 pub(crate) mod epoch_note;
 pub(crate) mod proposal;

@@ -207,7 +207,8 @@ pub(crate) fn carry_over(
     let (trust, mut records) = (machine.trust_of(state)?, Vec::new());
     let mut candidates = judge_without(machine, old, revocation, |key| !super::rotate::is_online(trust.root(), key));
     state.revocations.insert(trust.epoch());
-    state.plain_revocations.extend((!revocation.overrule).then(|| trust.epoch()));
+    let kind = if revocation.overrule { &mut state.overruling_revocations } else { &mut state.plain_revocations };
+    kind.insert(trust.epoch());
     let version = Version::new(trust.epoch(), trust.root().issued.0);
     // What another machine has published without the store looks just like a thief's release.
     let is_log_whole = !machine.may_have_partner(&old.state);

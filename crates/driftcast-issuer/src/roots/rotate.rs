@@ -101,6 +101,7 @@ pub(crate) fn propose(
     keys.save(&paths.keys())?;
     let mut keys = Some(keys);
     waiting::save(machine, &ledger, &proposal, || keys.take().into_iter().for_each(NewKeys::keep))?;
+    waiting::announce(machine, &ledger, &proposal);
     Ok(proposal)
 }
 

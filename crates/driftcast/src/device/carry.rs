@@ -218,8 +218,8 @@ pub fn probe(place: &Place) -> Result<()> {
 fn stand_in(paths: &Paths, named: &Paths, given: Option<&Terms>, parcel: OpenParcel) -> Result<(ImportReport, Status)> {
     let Terms { mut config, mut checks, trust } = given.cloned().map_or_else(|| Terms::recall(&paths.data), Ok)?;
     // An import has no `--check`, so it cannot repeat those of the daemon's command line.
-    let flags = given.map_or(Ok(None), |_| CheckArgs::recall_flags(&paths.data))?;
-    flags.iter().try_for_each(|flags| checks.add_flags(flags))?;
+    let mut flags = given.map_or(Ok(None), |_| CheckArgs::recall_flags(&paths.data))?;
+    flags.iter_mut().try_for_each(|flags| checks.add_flags(flags))?;
     config.memory_bytes = memory_limit_bytes();
     let found = inspect(&RealDisk, paths)?;
     // The floor may only be out of sight, as when a device's card is read in another machine.

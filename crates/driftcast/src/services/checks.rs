@@ -103,10 +103,9 @@ impl CheckArgs {
         Ok(saved.filter(|saved| !saved.check.is_empty()))
     }
 
-    /// Adds a command line's checks to these of a config.
-    pub fn add_flags(&mut self, flags: &Self) -> Result<()> {
-        let mut added = flags.check.clone();
-        for check in self.check.extract_if(.., |check| flags.of(&check.class).is_some()) {
+    /// Adds a command line's checks to these of a config. One that was saved without its directory gets the config's.
+    pub fn add_flags(&mut self, flags: &mut Self) -> Result<()> {
+        for check in Vec::from_iter(self.check.extract_if(.., |check| flags.of(&check.class).is_some())) {
             ensure!(
                 flags.has(&check),
                 "the device was last given another check of {} than the config's; nothing was changed. Run `driftcast \
@@ -114,11 +113,12 @@ impl CheckArgs {
                 check.class
             );
             // It would otherwise run wherever this command does.
-            if let Some(saved) = added.iter_mut().find(|saved| saved.class == check.class && saved.dir.is_none()) {
+            if let Some(saved) = flags.check.iter_mut().find(|saved| saved.class == check.class && saved.dir.is_none())
+            {
                 saved.dir = check.dir;
             }
         }
-        self.check.extend(added);
+        self.check.extend(flags.check.iter().cloned());
         self.check_timeout = self.check_timeout.max(flags.check_timeout);
         Ok(())
     }
