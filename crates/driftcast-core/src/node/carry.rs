@@ -38,7 +38,7 @@ impl Export {
         }
         let kept = catalog.kept().chain(catalog.displaced()).map(|kept| kept.statement().clone());
         statements.extend(kept.filter(|kept| !statements.contains(kept)).collect::<Vec<_>>());
-        statements.extend(catalog.heartbeats().cloned());
+        statements.extend(catalog.heartbeat.iter().map(|heartbeat| heartbeat.statement().clone()));
         let held = || holdings.values().filter(|holding| named.contains(&holding.spec.id));
         let payloads = held().filter(|holding| holding.partial().is_none()).map(|holding| holding.spec).collect();
         Self {

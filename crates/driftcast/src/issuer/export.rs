@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use driftcast_core::node::Node;
 use driftcast_core::parcel::Parcel;
-use driftcast_core::statement::{Kind, Release, Statement, Trust};
+use driftcast_core::statement::{Release, Statement, Trust};
 use driftcast_core::{Version, sha256};
 use driftcast_issuer::{Export, Issuer, IssuerError, Standing, Status, relay_config};
 use driftcast_store::{RealDisk, Store, settle};
@@ -100,7 +100,7 @@ fn warn_of_unheard(issuer: &Issuer, status: &Status) {
     }
 }
 
-/// Adds the releases and heartbeats of other keys, which only the issuer's relay holds.
+/// Adds the releases of other keys, which only the issuer's relay holds.
 fn add_delegated(issuer: &Issuer, status: &Status, parcel: &mut Parcel) {
     let delegated: Vec<_> = status.classes.iter().filter(|report| report.standing == Standing::Delegated).collect();
     if delegated.is_empty() {
@@ -140,11 +140,6 @@ fn add_delegated(issuer: &Issuer, status: &Status, parcel: &mut Parcel) {
             }
         }
     }
-    let is_delegates_heartbeat = |statement: &Statement| {
-        let head = statement.head();
-        head.kind == Kind::Heartbeat && head.signer != 0 && status.trust.check_head(&head).is_ok()
-    };
-    parcel.statements.extend(held.statements.into_iter().filter(is_delegates_heartbeat));
 }
 
 /// All that the relay holds, whether or not it runs.
