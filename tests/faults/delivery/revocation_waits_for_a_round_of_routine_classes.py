@@ -1,8 +1,8 @@
 """Right: on a 4 kbit/s beam, a truck that lacks 3.4 KB, a revocation among them, has it within a minute, ahead of routine classes.
 
 The beam has a list of 400 KB and 45 day-old classes of 1.5 KB. The revocation is published 3 s after `issuer run` starts.
-Losses are random, so no beam can promise that of each truck that has them. Each rate of loss has several trucks, of which three in five must be in time, and
-all must have it within ten minutes. With --control it is published 150 s after. Needs faketime, to publish a day ago."""
+Losses are random, so no beam can promise that of each truck that has them. Each rate of loss has several trucks, of which `RATES` says how many must be in time.
+All must have it within two minutes at up to 20% loss, and within ten at 30%. With --control it is published 150 s after. Needs faketime, to publish a day ago."""
 
 import glob
 import os
@@ -17,7 +17,9 @@ from rigs.wires import BIN, CONTROL, device, done, has, issuer, need, publish, r
 STEP = int(os.environ.get("STEP", 3000))
 ZONES = int(os.environ.get("ZONES", 45))
 ZONE = int(os.environ.get("ZONE", 1500))
-LOSSES = [0] + [0.1] * 3 + [0.2] * 5 + [0.3] * 15
+# By loss: the trucks, how many of them have a minute, and the seconds that the slowest has.
+RATES = {0: (1, 1, 60), 0.1: (8, 7, 120), 0.2: (10, 8, 120), 0.3: (15, 10, 600)}
+LOSSES = [loss for loss, (count, _, _) in RATES.items() for _ in range(count)]
 
 
 def yesterday(line, data=b""):
@@ -73,5 +75,5 @@ while time.time() < began + 600 and len(got) < len(trucks):
                 print(f"{loss:.0%} loss: {got[name]} s", flush=True)
 need(carried > 400 * (time.time() - began), f"the beam carried only {carried} bytes")
 took = {loss: sorted(got.get(name, 600) for name, own in zip(trucks, LOSSES) if own == loss) for loss in LOSSES}
-is_in_time = all(5 * sum(one < 60 for one in secs) >= 3 * len(secs) for secs in took.values())
+is_in_time = all(took[loss][least - 1] < 60 and took[loss][-1] < limit_s for loss, (_, least, limit_s) in RATES.items())
 done(len(got) == len(trucks) and is_in_time, f"by loss, the revocation took {took} s")
