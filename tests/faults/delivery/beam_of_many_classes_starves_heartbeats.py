@@ -8,7 +8,7 @@ import shutil
 import socket
 import time
 
-from rigs.wires import CONTROL, device, done, fleet, has, issuer, need, publish, run, until
+from rigs.wires import CONTROL, device, done, fleet, has, issuer, need, publish, read, run, until
 
 fleet()
 bundles = {f"zone{n}": os.urandom(200) for n in range(5 if CONTROL else 50)}
@@ -23,7 +23,8 @@ for truck, port in ports.items():
     shutil.rmtree(f"{truck}.floor")
     device(truck, f"udp://127.0.0.1:{port}?direction=receive")
 waiting = lambda: [truck for truck in ports if not has(truck, "zone0", bundles["zone0"])]
-need(until(lambda: len(waiting()) == len(ports), 60), "a listener kept its bundle without its floor")
+need(until(lambda: all(b" is ready" in read(f"{truck}.log") for truck in ports), 60), "a listener did not start")
+need(len(waiting()) == len(ports), "a listener kept its bundle without its floor")
 air, rng = socket.socket(type=socket.SOCK_DGRAM), random.Random(1)
 air.bind(("127.0.0.1", 7500))
 air.settimeout(60)

@@ -1,13 +1,13 @@
 """B revokes over a slow path to the bucket. Each time that its write of the catalog is on its way, A is given a routine release of maps
 to publish. The write takes until that has ended, but from 1 to 8 s.
-Right: the revocation is published while A goes on, and A's jobs succeed. With --control A is given only three."""
+Right: the revocation is published within 60 races, and A's jobs succeed. With --control A is given only three."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 from rigs.bucket import CONTROL, done, init, join, last, need, publish, run, write
 
-MOST, jobs, pool = 3 if CONTROL else 10_000, [], ThreadPoolExecutor(1)
+MOST, jobs, pool = 3 if CONTROL else 60, [], ThreadPoolExecutor(1)
 
 
 def overtake(method, key):
@@ -23,4 +23,4 @@ pool.shutdown(cancel_futures=True)
 ended = [job.result() for job in jobs if not job.cancelled()]
 need(len(ended) >= 2, "A did not publish")
 failures = [last(it) for it in [revoke, *ended] if it.returncode]
-done(not failures, f"the revocation ended after {len(jobs)} races; failures: {failures}")
+done(not failures and len(jobs) < 60, f"the revocation ended after {len(jobs)} races; failures: {failures}")

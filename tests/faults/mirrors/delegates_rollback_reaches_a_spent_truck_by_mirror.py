@@ -1,6 +1,5 @@
 """A truck on a static mirror takes a bad routine release of a delegated class, and spends its routine budget. The issuer rolls back with
-`--urgent`. Right: the truck has the old bundle without waiting for the budget to refill. Its clock runs 40 times as fast,
-so it is allowed 20 minutes, for polls that are minutes apart and for a busy machine.
+`--urgent`. Right: the truck has the old bundle within ten minutes. Its clock runs 40 times as fast.
 `--control` publishes the old file with `--urgent`."""
 
 import json
@@ -30,4 +29,4 @@ publish("other", b"deny 17", "--urgent")
 began = time.time()
 until(lambda: has("truck", "list", b"good"), 1800 / SPEED)
 minutes = (time.time() - began) * SPEED / 60
-done(minutes <= 20, f"the truck kept the bad release for {minutes:.0f} minutes")
+done(minutes <= 10, f"the truck kept the bad release for {minutes:.0f} minutes")
