@@ -133,7 +133,7 @@ Four pairs of runs are left that no design can tell apart.
 
 - A truck whose card is dead, or that never ran `init` although its floor's directory was made for it, has no policy after each start until a heartbeat comes, or until
   `init` or `adopt` is run.
-- An image that is built from files needs `adopt --image`, and a migration needs `adopt`. Otherwise each truck waits once.
+- An image that is built from files needs `adopt --image`, and a migration needs [`adopt --never-restored`](adopting.md). Otherwise each truck waits once.
 - A copy of an old floor beside sound data withdraws the bundles until a heartbeat, where it used to be raised to them. Believing data that is newer than the
   copy was dropped unbuilt: two backups of different ages look the same. So was a third copy of the floor in the data, which a snapshot of the data would defeat.
 - A write of the floor has no more syncs, except on FAT and the like, where it has four.

@@ -77,7 +77,8 @@ class Device(Machine):
     def adopt(self) -> None:
         began = time.time()
         with self.switched_off(lose_power=False):
-            self.must("device", "adopt", self.data, "--floor", self.floor)
+            word = [] if self.program == self.site.earlier else ["--never-restored"]
+            self.must("device", "adopt", self.data, "--floor", self.floor, *word)
         self.start()
         self.record.add("adopted", began, node=self.name)
 

@@ -42,8 +42,9 @@ impl Disbelief {
         };
         format!(
             "the floor in {floor} {cause}, so {when}this device activates only what a fresh heartbeat or release vouches \
-             for. If it is the device's newest floor, and in its right place, stop the daemon and run `driftcast \
-             device adopt {data} --floor {floor}`"
+             for. To end that, stop the daemon and run `driftcast device adopt {data} --floor {floor}`: with \
+             --never-restored if this is the device's newest floor and in its right place, or else with a --parcel \
+             from the issuer and from each delegate"
         )
     }
 }

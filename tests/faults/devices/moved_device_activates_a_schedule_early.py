@@ -38,7 +38,7 @@ need(rollout_state("old") == "scheduled", "the bundle is not scheduled")
 stop(first)
 
 machine(1 if CONTROL else 30 * 86400)
-copy("old", "new"), copy("old.floor", "new.floor"), must("device adopt new --floor new.floor")
+copy("old", "new"), copy("old.floor", "new.floor"), must("device adopt new --floor new.floor --never-restored")
 daemon("new")
 until(lambda: active("new", "policy") != "general", 5)
 done(active("new", "policy") == "general", f"a week before the date, the device runs {active('new', 'policy')!r}")

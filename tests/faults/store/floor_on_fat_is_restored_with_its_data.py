@@ -43,7 +43,7 @@ for restore in RESTORES:
     sh(f"{restore} && cp -r old-floor/. card/floor")
     if shown("lib/t", "rev")["state"] != "waiting":
         faults.append(f"`{restore}` was believed")
-    must("device adopt lib/t --floor card/floor")
+    must("device adopt lib/t --floor card/floor --parcel p1")
     keeps("an adoption")
     mount_card()
     keeps("a remount after an adoption")

@@ -74,8 +74,7 @@ def story(mkfs, overlay):
         sh(restore)
         if shown("at/lib/t", "rev")["state"] != "waiting":
             faults.append(f"{name} `{restore}` was believed")
-        must("device adopt at/lib/t")
-        must("device import at/lib/t p4")
+        must("device adopt at/lib/t --parcel p4")
         keeps(b"allow 4", f"{name} an adoption")
     while mounts:
         sh("umount " + mounts.pop())

@@ -72,7 +72,7 @@ at, floor = "t", "mnt"
 if "--move" in sys.argv:
     at, floor = "disk/t", "disk/floor"
     sh("mv t disk/t && cp -a mnt disk/floor")
-    must("device adopt disk/t --floor disk/floor")
+    must("device adopt disk/t --floor disk/floor --never-restored")
 else:
     sh("umount mnt")
     stop(start())

@@ -88,6 +88,12 @@ pub enum Carriage {
 }
 
 impl Node {
+    /// Takes an operator's word that these statements were signed after all that the device ever had. Their heartbeats
+    /// then end the wait of a device without its floor, each for its own signer's classes. Call it before the import.
+    pub fn believe_newest(&mut self, statements: Vec<Statement>) {
+        self.state.believe_newest(statements);
+    }
+
     /// Whether the node can pass on the `urgent` version of a class that it only relays.
     pub fn carriage(&self, class: &ClassName, urgent: Version) -> Carriage {
         let Some(class) = self.state.catalog.classes.get(&class.id()) else { return Carriage::Lacked };

@@ -31,6 +31,8 @@ pub struct Catalog {
     /// The last heartbeat that is known to have been signed after the node started. A device without its floor relies
     /// on it.
     fresh_heartbeat: Option<Heartbeat>,
+    /// Statements that an operator has called newer than all that the device ever had. Their heartbeats count as fresh.
+    pub believed: Vec<Statement>,
     /// When the heartbeat came, and each earlier one that a class's confirmation is from.
     pub heartbeat_dates: Dates,
     pub delegates: Delegates,
@@ -69,6 +71,7 @@ impl Catalog {
             trust,
             heartbeat: None,
             fresh_heartbeat: None,
+            believed: Vec::new(),
             heartbeat_dates: Dates::default(),
             delegates: Delegates::default(),
             descriptions: Descriptions::default(),
@@ -420,7 +423,9 @@ impl Catalog {
     pub fn vouch(&mut self, clock: &Clock) {
         self.fresh_heartbeat.take_if(|heartbeat| !clock.is_after_start(heartbeat.time));
         let still_fresh = self.first_fresh.filter(|date| clock.is_after_start(*date));
-        self.first_fresh = still_fresh.or(self.fresh_heartbeat.as_ref().map(|heartbeat| heartbeat.time));
+        let believed = self.heartbeat.as_ref().filter(|heartbeat| self.believed.contains(heartbeat.statement()));
+        let fresh_heartbeat = self.fresh_heartbeat.as_ref().or(believed);
+        self.first_fresh = still_fresh.or(fresh_heartbeat.map(|heartbeat| heartbeat.time));
         for (id, class) in &mut self.classes {
             let others = class.in_between.others().filter(|release| class.takes && class.is_eligible(release));
             let fresh: Vec<_> =
@@ -436,10 +441,9 @@ impl Catalog {
             // delegate's heartbeat counts only beside a fresh one of the issuer's, since the issuer may have published
             // the class too.
             let retirement = class.targets().next().filter(|release| release.retires).map(|release| release.version);
-            let unlisted = |bound| self.delegates.version_of(&class.name, retirement, bound, &self.trust, clock);
-            let listed = self
-                .fresh_heartbeat
-                .as_ref()
+            let unlisted =
+                |bound| self.delegates.version_of(&class.name, retirement, bound, &self.trust, clock, &self.believed);
+            let listed = fresh_heartbeat
                 .and_then(|heartbeat| heartbeat.version_of(*id).or_else(|| unlisted(heartbeat.least_of(&class.name))));
             class.vouched = fresh
                 .into_iter()

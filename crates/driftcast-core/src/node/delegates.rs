@@ -67,7 +67,8 @@ impl Delegates {
     }
 
     /// The highest version that a class's delegates give it, if each has signed a fresh heartbeat: one may not have
-    /// heard another's revocation. It counts only once a fresh heartbeat of the issuer's has shown the time.
+    /// heard another's revocation. It counts only once a fresh heartbeat of the issuer's has shown the time. One that
+    /// is among the `believed` statements is as good as a fresh one.
     ///
     /// If none lists the class, that is the version of its `retirement`. A delegate that is not heard may have revived it.
     pub fn version_of(
@@ -77,10 +78,12 @@ impl Delegates {
         issuers_bound: Version,
         trust: &Trust,
         clock: &Clock,
+        believed: &[Statement],
     ) -> Option<Version> {
         let mut highest = None;
         for signer in signers(class, trust) {
-            let heartbeat = self.fresh(signer, clock)?;
+            let last = &self.0.get(&signer)?.heartbeat;
+            let heartbeat = self.fresh(signer, clock).or(believed.contains(last.statement()).then_some(last))?;
             let bound = heartbeat.least_listing(class).map(|listing| listing.version.max(issuers_bound));
             highest = highest.max(heartbeat.version_of(class.id()).or(bound.filter(|it| *it != Version::NONE)));
         }

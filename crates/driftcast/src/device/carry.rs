@@ -4,6 +4,7 @@ use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, Read};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -13,7 +14,7 @@ use driftcast_core::parcel::OpenParcel;
 use driftcast_core::statement::{Kind, Release, ReleaseBody};
 use driftcast_core::storage::Recovered;
 use driftcast_core::{ClassName, Version};
-use driftcast_store::{Paths, RealDisk, Store, StoreError, inspect, settle};
+use driftcast_store::{Disbelief, Paths, RealDisk, Store, StoreError, inspect, settle};
 
 use super::owner::{MakesFloor, as_owner};
 use super::place::{has_entries, has_floor, last_config};
@@ -31,26 +32,60 @@ const START_LIMIT: Duration = Duration::from_secs(5);
 /// A parcel from a pipe is copied to a temporary file, since it is read twice. This is four times the default cap.
 const MAX_PIPED_BYTES: u64 = 1_000_000_000;
 
+/// Where the statements of an import come from.
+enum Source {
+    /// One parcel, which a running daemon can be given too.
+    File(File),
+    /// Parcels that the operator calls newer than all that the stopped device ever had.
+    Newest,
+}
+
 pub fn import(args: &CarryArgs, rereader: Rereader) -> Result<()> {
-    let terms = args.place.config.as_deref().map(|file| Terms::read(rereader, file)).transpose()?;
-    let named = || format!("cannot import {}", args.file.display());
-    let file = File::open(&args.file).map_err(Into::into).and_then(seekable).with_context(named)?;
+    let (file, parcel) = open(&args.file)?;
+    bring(&args.place, &Source::File(file), &parcel, &args.file.display().to_string(), rereader)
+}
+
+/// Imports the parcels together, since a delegate's heartbeat counts only beside the issuer's.
+pub fn import_newest(place: &Place, files: &[PathBuf], rereader: Rereader) -> Result<()> {
+    let mut all = OpenParcel { statements: Vec::new(), payloads: Vec::new() };
+    for file in files {
+        let (_, OpenParcel { statements, payloads }) = open(file)?;
+        all.statements.extend(statements);
+        all.payloads.extend(payloads);
+    }
+    bring(place, &Source::Newest, &all, "the parcels", rereader)
+}
+
+fn open(path: &Path) -> Result<(File, OpenParcel)> {
+    let named = || format!("cannot import {}", path.display());
+    let file = File::open(path).map_err(Into::into).and_then(seekable).with_context(named)?;
     let parcel = OpenParcel::read(RealDisk::blob(file.try_clone()?)?).with_context(named)?;
-    let mut brought: BTreeMap<_, _> = releases(&parcel).into_iter().map(|it| (it.class.clone(), it)).collect();
-    let (report, status) = take_all(&args.place, terms.as_ref(), &file, &parcel, &brought).with_context(named)?;
+    Ok((file, parcel))
+}
+
+/// Fails unless all that `parcel` brings has taken effect. Errors call it `named`.
+fn bring(place: &Place, source: &Source, parcel: &OpenParcel, named: &str, rereader: Rereader) -> Result<()> {
+    let terms = place.config.as_deref().map(|file| Terms::read(rereader, file)).transpose()?;
+    let mut brought: BTreeMap<_, _> = releases(parcel).into_iter().map(|it| (it.class.clone(), it)).collect();
+    let (report, status) =
+        take_all(place, terms.as_ref(), source, parcel, &brought).with_context(|| format!("cannot import {named}"))?;
     println!("{} statements were new, and {} were known or superseded", report.accepted, report.not_newer);
     // The report has any fault with the retirement of a class that the device never had.
     let has_had =
         |name: &ClassName| status.classes.get(name).is_some_and(|it| it.version.or(it.newest_version).is_some());
     brought.retain(|name, release| has_had(name) || !release.retires || release.rollout.is_some());
     // Only the disk can say what has happened. The node knows why something has not.
-    let saved = args.place.inspect_running()?.state;
-    let mut faults = unrelayed(&args.place, &parcel, &status, &saved);
+    let saved = place.inspect_running()?.state;
+    let mut faults = unrelayed(place, parcel, &status, &saved);
     for (name, class) in &status.classes {
         let is_missed = |release: &&ReleaseBody| {
             class.state != ClassState::Relaying && !saved.active.iter().any(|active| stands_for(active, release))
         };
         match brought.get(name).filter(is_missed) {
+            _ if matches!(source, Source::Newest) && class.state == ClassState::Waiting => faults.push(format!(
+                "{name} still waits, since these parcels do not show which version is its newest. Give the issuer's \
+                 newest parcel together with that of each delegate of {name}"
+            )),
             Some(release) => {
                 faults.push(format!(
                     "{name}: version {} is not active: {}",
@@ -73,7 +108,7 @@ pub fn import(args: &CarryArgs, rereader: Rereader) -> Result<()> {
             }
         }
     }
-    let taken = last_config(&args.place.data).config.classes;
+    let taken = last_config(&place.data).config.classes;
     let is_unknown =
         |name: &&_| !status.classes.contains_key(*name) && taken.as_ref().is_none_or(|all| all.contains(*name));
     faults.extend(brought.keys().filter(is_unknown).map(|name| format!("{name}: its release was not accepted")));
@@ -129,7 +164,7 @@ fn stands_for(active: &Release, release: &ReleaseBody) -> bool {
 fn take_all(
     place: &Place,
     terms: Option<&Terms>,
-    file: &File,
+    source: &Source,
     parcel: &OpenParcel,
     brought: &BTreeMap<ClassName, ReleaseBody>,
 ) -> Result<(ImportReport, Status)> {
@@ -142,7 +177,7 @@ fn take_all(
                 ClassState::Fetching | ClassState::Recovering | ClassState::NoRoom | ClassState::Disputed
             ) && brought.get(*name).is_some_and(is_behind)
     };
-    let (report, mut status) = take_in(place, terms, file, parcel)?;
+    let (report, mut status) = take_in(place, terms, source, parcel)?;
     let mut wanted_before = usize::MAX;
     loop {
         let wanted = status.classes.iter().filter(is_wanted).count();
@@ -152,15 +187,20 @@ fn take_all(
         wanted_before = wanted;
         // The daemon of an earlier release does not know this request.
         let _ = control::call(&place.data, Request::ScrubAndWait, PATIENCE);
-        status = take_in(place, terms, file, parcel)?.1;
+        status = take_in(place, terms, source, parcel)?.1;
     }
 }
 
 /// Offers the parcel once. Returns the node's status when it has done all that it can.
-fn take_in(place: &Place, terms: Option<&Terms>, file: &File, parcel: &OpenParcel) -> Result<(ImportReport, Status)> {
+fn take_in(
+    place: &Place,
+    terms: Option<&Terms>,
+    source: &Source,
+    parcel: &OpenParcel,
+) -> Result<(ImportReport, Status)> {
     let began = Instant::now();
     loop {
-        match offer(place, terms, file, parcel.clone()) {
+        match offer(place, terms, source, parcel.clone()) {
             Err(error)
                 if matches!(error.downcast_ref(), Some(StoreError::InUse { .. })) && began.elapsed() < START_LIMIT =>
             {
@@ -171,16 +211,18 @@ fn take_in(place: &Place, terms: Option<&Terms>, file: &File, parcel: &OpenParce
     }
 }
 
-fn offer(place: &Place, terms: Option<&Terms>, file: &File, parcel: OpenParcel) -> Result<(ImportReport, Status)> {
-    probe(place)?;
-    if let Some(terms) = terms.filter(|_| control::is_listening(&place.data)) {
-        terms.require_of_daemon(place)?;
-    }
-    if let Some(answer) = control::open(&place.data, Request::Import, Some(file), PATIENCE)? {
-        return Ok((serde_json::from_reader(io::BufReader::new(answer))?, super::report(place)?.status));
+fn offer(place: &Place, terms: Option<&Terms>, source: &Source, parcel: OpenParcel) -> Result<(ImportReport, Status)> {
+    if let Source::File(file) = source {
+        probe(place)?;
+        if let Some(terms) = terms.filter(|_| control::is_listening(&place.data)) {
+            terms.require_of_daemon(place)?;
+        }
+        if let Some(answer) = control::open(&place.data, Request::Import, Some(file), PATIENCE)? {
+            return Ok((serde_json::from_reader(io::BufReader::new(answer))?, super::report(place)?.status));
+        }
     }
     let named = place.paths()?;
-    as_owner(&named, MakesFloor(false), |paths| stand_in(paths, &named, terms, parcel))
+    as_owner(&named, MakesFloor(false), |paths| stand_in(paths, &named, terms, source, parcel))
 }
 
 fn seekable(file: File) -> Result<File> {
@@ -231,7 +273,13 @@ pub fn probe(place: &Place) -> Result<()> {
 
 /// Stands in for the daemon: takes its lock, runs the same node with the same checks, and saves everything.
 /// `paths` reach the device that the user has `named`.
-fn stand_in(paths: &Paths, named: &Paths, given: Option<&Terms>, parcel: OpenParcel) -> Result<(ImportReport, Status)> {
+fn stand_in(
+    paths: &Paths,
+    named: &Paths,
+    given: Option<&Terms>,
+    source: &Source,
+    parcel: OpenParcel,
+) -> Result<(ImportReport, Status)> {
     let Terms { mut config, mut checks, trust } = given.cloned().map_or_else(|| Terms::recall(&paths.data), Ok)?;
     // An import has no `--check`, so it cannot repeat those of the daemon's command line.
     let mut flags = given.map_or(Ok(None), |_| CheckArgs::recall_flags(&paths.data))?;
@@ -245,13 +293,17 @@ fn stand_in(paths: &Paths, named: &Paths, given: Option<&Terms>, parcel: OpenPar
         paths.floor.display()
     );
     // No parcel is fresh, so opening would only withdraw what an adoption keeps.
-    if let Some(disbelief) = found.disbelief.filter(|_| has_entries(&paths.active_dir())) {
-        bail!(
-            "nothing was changed: {}. If it was restored and can hear no heartbeat, do that too, and then import the \
-             newest parcel at once",
-            disbelief.explain(paths)
-        );
+    let is_newest = matches!(source, Source::Newest);
+    if let Some(disbelief) = found.disbelief.filter(|_| !is_newest && has_entries(&paths.active_dir())) {
+        bail!("nothing was changed: {}", disbelief.explain(paths));
     }
+    // The next start would withdraw the bundles again.
+    ensure!(
+        !is_newest || has_floor(paths) && found.disbelief != Some(Disbelief::Makeshift),
+        "nothing was changed: the floor in {} is missing, or was made without `device init`. Mount its storage, or run \
+         `driftcast device init` first",
+        paths.floor.display()
+    );
     let trust = trust.unwrap_or_else(|| found.state.trust.into());
     let (store, recovered) = Store::open_from(Arc::new(RealDisk), paths, &trust, config.storage_cap_bytes)?;
     // Status goes by what is saved. A full disk may still have room for a revocation, so it stops nothing.
@@ -265,6 +317,9 @@ fn stand_in(paths: &Paths, named: &Paths, given: Option<&Terms>, parcel: OpenPar
     store.check_with(Checker::new(checks, &paths.data));
     let mut clock = Clock::default();
     let (mut node, now) = (start_node(&mut clock, paths, config, recovered)?, clock.now());
+    if is_newest {
+        node.believe_newest(parcel.statements.clone());
+    }
     // Before any job runs, since the parcel may rule out a bundle that new settings or a date would now activate.
     let report = node.import(now, parcel);
     settle(&mut node, &store, now);

@@ -1,5 +1,6 @@
 //! The `driftcast device` commands.
 
+mod adopt;
 mod carry;
 mod check;
 mod export;
@@ -21,12 +22,13 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use driftcast_core::ClassName;
 use driftcast_core::statement::GroupName;
-use driftcast_store::{Adoption, Enrolment, RealDisk, Store};
+use driftcast_store::{Enrolment, RealDisk, Store};
 use tracing::level_filters::LevelFilter;
 
 pub use inspect::report;
 pub use place::{Place, has_entries, has_marker};
 
+use self::adopt::AdoptArgs;
 use self::owner::{MakesFloor, as_owner};
 use self::status::StatusArgs;
 use crate::config::Rereader;
@@ -41,7 +43,7 @@ const DEFAULT_STORAGE_CAP_MB: u64 = 256;
 pub enum Command {
     /// Enrol a new device in a fleet
     Init(InitArgs),
-    /// Believe a stopped device's floor that was copied or lost, as after a migration; after a restore, then import the newest parcel
+    /// End the wait of a stopped device whose floor was restored, lost or copied, without a link
     Adopt(AdoptArgs),
     /// Fetch, activate and relay bundles until stopped
     Run(RunArgs),
@@ -69,16 +71,6 @@ pub struct InitArgs {
 
     #[command(flatten)]
     pub checks: CheckArgs,
-}
-
-#[derive(Debug, Args)]
-pub struct AdoptArgs {
-    #[command(flatten)]
-    pub place: Place,
-
-    /// Also believe every copy that is made before the device next runs or imports, as in an image for new devices
-    #[arg(long)]
-    pub image: bool,
 }
 
 #[derive(Debug, Args)]
@@ -151,7 +143,7 @@ impl Command {
     pub fn run(self, rereader: Rereader) -> Result<ExitCode> {
         match self {
             Self::Init(args) => init(&args)?,
-            Self::Adopt(args) => adopt(&args)?,
+            Self::Adopt(args) => adopt::adopt(&args, rereader)?,
             Self::Run(args) => run::run(args, rereader)?,
             Self::Check(args) => check::check(&args)?,
             Self::Status(args) => return status::run(&args),
@@ -188,17 +180,5 @@ fn init(args: &InitArgs) -> Result<()> {
              fresh heartbeat or release vouches for; give --floor a directory on lasting storage"
         ),
     }
-    Ok(())
-}
-
-fn adopt(args: &AdoptArgs) -> Result<()> {
-    let paths = args.place.paths_to_adopt()?;
-    let adoption = if args.image { Adoption::Image } else { Adoption::Here };
-    as_owner(&paths, MakesFloor(false), |reached| {
-        control::refuse_daemon(&reached.data)?;
-        Ok(Store::adopt(&RealDisk, reached, adoption)?)
-    })?;
-    let copies = if args.image { ", as will each copy that is made before it next runs or imports" } else { "" };
-    println!("{} now believes its floor in {}{copies}", paths.data.display(), paths.floor.display());
     Ok(())
 }

@@ -113,8 +113,9 @@ fn adopting_a_copy_never_settles_for_the_floor_that_its_settings_name() {
     for part in ["", ".floor"] {
         succeeds(Command::new("cp").arg("-r").args(["old", "new"].map(|name| fleet.path(format!("{name}{part}")))));
     }
-    fails(&mut new.command("adopt"), "Give --floor");
-    succeeds(new.command("adopt").arg("--floor").arg(fleet.path("new.floor")));
+    fails(new.command("adopt").arg("--never-restored"), "Give --floor");
+    fails(new.command("adopt").arg("--floor").arg(fleet.path("new.floor")), "--never-restored");
+    succeeds(new.command("adopt").args(["--never-restored", "--floor"]).arg(fleet.path("new.floor")));
     succeeds(new.command("status").args(["--max-age", "1h", "--floor"]).arg(fleet.path("new.floor")));
 }
 
@@ -132,7 +133,8 @@ fn a_truck_that_will_lose_its_policy_at_its_next_start_says_so_until_it_is_adopt
     assert!(is_warned());
     daemon.stop();
     assert!(is_warned());
-    succeeds(&mut truck.command("adopt"));
+    fails(truck.command("adopt").arg("--parcel").arg(export(&fleet, "parcel")), "device init");
+    succeeds(truck.command("adopt").arg("--never-restored"));
     let _daemon = truck.start(&links);
     assert_eq!((is_warned(), truck.active("list").unwrap()), (false, b"deny 17".to_vec()));
 }

@@ -37,6 +37,7 @@ use super::plan::{Setbacks, Wanted};
 use super::timers::Timer;
 use super::{Profile, heard_file, status, witnesses};
 use crate::parcel::{Candidate, OpenParcel};
+use crate::statement::Statement;
 use crate::storage::{Cached, Recovered};
 use crate::{Now, Uptime};
 
@@ -198,6 +199,11 @@ impl State {
     /// Queues the mints that links have ordered.
     pub fn queue_mints(&mut self) {
         self.mints.take_orders().into_iter().for_each(|task| self.agenda.queue(task));
+    }
+
+    pub fn believe_newest(&mut self, statements: Vec<Statement>) {
+        self.catalog.believed = statements;
+        self.catalog.vouch(&self.clock);
     }
 
     pub fn import(&mut self, now: Now, parcel: OpenParcel) -> ImportReport {
