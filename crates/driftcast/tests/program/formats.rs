@@ -21,7 +21,7 @@ const ISSUER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../driftcast-issuer/t
 const BUDGETED: &str = "udp://127.0.0.1:29411?budget=100000";
 const NEWER_JSON: &[u8] = br#"{"format": 99, "unheard-of": true}"#;
 
-fn copy_of(fixture: &str) -> TempDir {
+pub fn copy_of(fixture: &str) -> TempDir {
     let dir = tempfile::tempdir().unwrap();
     succeeds(Command::new("cp").arg("-r").arg(format!("{fixture}/.")).arg(dir.path()));
     dir
@@ -31,7 +31,7 @@ fn contents(dir: &Path) -> Vec<(PathBuf, Option<Vec<u8>>)> {
     RealDisk.walk(dir).unwrap().into_iter().map(|(path, _)| (path.clone(), fs::read(path).ok())).collect()
 }
 
-fn list(count: u32) -> Vec<u8> {
+pub fn list(count: u32) -> Vec<u8> {
     (1..=count).flat_map(|truck| format!("deny truck {truck}\n").into_bytes()).collect()
 }
 

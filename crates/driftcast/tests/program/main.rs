@@ -19,6 +19,7 @@ mod mistakes;
 mod parsers;
 mod places;
 mod publishing;
+mod releases;
 mod rollout_commands;
 mod services;
 #[path = "../support/mod.rs"]
