@@ -36,15 +36,10 @@ def check(E):
     for e in E:
         if e['t'] <= last or e['k'] in ('run', 'enrol', 'hook', 'panic', 'died', 'settled', 'harness', 'audit'): K[e['k']].append(e)
     bucket = K['run'][0]['args']['bucket']; decides = K['decide']; acked = [e for e in decides if e['rc'] == 0 and not e['dry'] and not e['got'].get('unchanged')]
-    for e in K['status'] + K['settled']:  # an earlier program's status has fewer keys
-        for s in (e['got'] or {'classes': {}})['classes'].values(): s.setdefault('missing_urgent_version', None)
-    ancient = K['run'][0]['ancient']  # c853730 gets none of the excuses of 3f2bd40
-    def earlier(d, a, b): return ancient and not_upgraded(d, a, b)
-    def not_upgraded(d, a, b): starts = [x for x in K['start'] if x['d'] == d and x['t'] <= b + 1]; return any(x['earlier'] for x in [x for x in starts if x['t'] < a - 2][-1:] + [x for x in starts if x['t'] >= a - 2])
     skews = [x for x in K['clock'] if x['d'] in 'ABM' and x['error']]
-    def skew(t, sign): return max([0] + [x['error'] * sign for x in skews if x['t'] < t])  # the most that an issuer has been fast, or slow
+    def skew(t, sign, c='maps'): return max([0] + [x['error'] * sign for x in skews if x['t'] < t and (x['d'] != 'M' or c in ('maps', 'dis'))])  # the most that a signer of the class has been fast, or slow
     def lately(kinds, a, b): return any(f['kind'] in kinds and f['t0'] < b and a < f['t'] for f in K['healed'])
-    def lost(a): return a['m'] != 'M' and (a['m'] == 'CI' and any(x['t0'] < a['t1'] and a['t0'] < x['t'] for x in K['brestored']) or a['c'] == 'dis' and lately(['snapshot'], a['t0'], a['t1']))
+    def lost(a): return any(a['m'] == x['loses'] and x['t0'] < a['t1'] and a['t0'] < x['t'] for x in K['set back'])  # made between a copy and its restore, by a machine that has no other record
     # ---- what was signed, and whether it is what was asked for
     rel = collections.defaultdict(dict)
     for e, l in [(e, e['got']) for e in acked] + [(e, l) for e in K['ilog'] for l in e['lines'] if 'class' in l]:
@@ -77,15 +72,22 @@ def check(E):
     alone = [e for e in decides if e['alone']]
     def revoked(c, t0, t1, named=False):  # K8, K9: a class needs an urgent decision after `issuer revoke`
         return any(r['op'] == 'revoke' and r['t0'] < t1 and (not named or r['rc'] and c + ' ' in r['out']) and not any(a['c'] == c and a['urgent'] and r['t1'] < a['t0'] and a['t1'] < t0 for a in acked) for r in K['rotate'])
-    def apart(c, t): return lately(['brestore'] + ['snapshot', 'split', 'rival', 'theft'] * (c == 'dis'), t - 1, t) or any(x['c'] == c and x['t0'] <= t <= x['t1'] + 40 for x in alone)
+    def apart(c, t): return lately(['brestore'] + ['snapshot', 'split', 'crossed', 'rival', 'theft'] * (c == 'dis'), t - 1, t) or any(x['c'] == c and x['t0'] <= t <= x['t1'] + 40 for x in alone)
+    def is_delegated(c): return c == 'maps' or c == 'dis' and 'rival' in K['run'][0]['args']['more']
+    def may_have_missed(e): return e['alone'] or is_delegated(e['c']) or lately(['irestore', 'ifloor', 'brestore', 'snapshot'], 0, e['t1'])
+    def gives_way(e): return e['earlier'] and e['op'] in ('rollback', 'halt') and e['urgent'] and may_have_missed(e)  # 0.2.0 makes up an urgent version for these
+    made_up = {e['c'] for e in decides if gives_way(e)}
     for e in acked:
         g = e['got']
-        ro, p = g.get('rollout'), before(e['c'], g['version']); was = p and p.get('rollout'); want = terms(dict(stage=', '.join(e['stage']) or '100%', not_before_unix_ms=(e['date'] or 0) * 1000)); claim('A8 the note is kept', e['earlier'] or g['note'] == e['note'], e)
+        ro, p = g.get('rollout'), before(e['c'], g['version']); was = p and p.get('rollout'); want = terms(dict(stage=', '.join(e['stage']) or '100%', not_before_unix_ms=(e['date'] or 0) * 1000)); claim('A8 the note is kept', g['note'] == e['note'], e)
         if e['op'] == 'publish':
             claim('B1 publish signs the file', (ro or g)['sha256'] == e['sha'] and (ro or g)['bundle_bytes'] == e['bytes'] and g['class'] == e['c'], e); got = terms(ro) if ro else (100, set(), 0)
-            if e['date'] and not e['stage'] and was and was['sha256'] == e['sha'] and not e['earlier']: want = terms(was)[:2] + want[2:]; claim('R8 a new date keeps the stage', got[:2] == want[:2], e, (was, ro))
+            if e['date'] and not e['stage'] and was and was['sha256'] == e['sha']: want = terms(was)[:2] + want[2:]; claim('R8 a new date keeps the stage', got[:2] == want[:2], e, (was, ro))
             claim('R1 R8 the terms are those asked for', got[:2] == want[:2] and (got[2] == want[2] or not got[2] and want[2] <= e['t1']), e, ro)
         elif e['op'] != 'promote': claim('R4 any other release ends a rollout', not ro, e)
+        if (ro or e['op'] == 'halt') and forked(e['c'], e['t1']):  # it may not know the newest release, but an outage takes none of its own from it
+            own = max([0] + [a['got']['version'] for a in acked if e['alone'] and (a['c'], a['m']) == (e['c'], e['m']) and a['t1'] < e['t0'] and not apart(a['c'], a['t1']) and not lately(['irestore', 'brestore'], a['t0'], e['t1'])])
+            claim('R1 R4 staging and halting keep the general bundle', any(v >= own and v != g['version'] and born(l) < e['t1'] and (ro or 'rollout' in l) and (g['sha256'], g['retires']) == (l['sha256'], l['retires']) for v, l in rel[e['c']].items()), e, own)
         if p and not forked(e['c'], e['t1']):
             if ro or e['op'] == 'halt': claim('R1 R4 staging and halting keep the general bundle', (g['sha256'], g['retires']) == (p['sha256'], p['retires']), e, p)
             if e['op'] == 'promote':
@@ -93,7 +95,8 @@ def check(E):
                 claim('R3 a promotion only widens the standing rollout', a and was['sha256'] == (ro or g)['sha256'] and b[0] == max(a[0], want[0]) and (b[0] == 100 or b[1] == a[1] | want[1]) and (a[2] == b[2] or not b[2] and a[2] <= e['t1'] + skew(e['t1'], 1)), e, (p, ro))
         if e['op'] == 'rollback':
             claim('I7 rollback gives that version', g['sha256'] == rel[e['c']][e['target']]['sha256'], e)
-        claim('I1 urgent is signed urgent', g['urgent'] or not e['urgent'] or e['op'] == 'halt' and e['alone'], e)
+        claim('I1 urgent is signed urgent', g['urgent'] or not e['urgent'] or gives_way(e), e)
+        if e['op'] in ('rollback', 'halt') and e['urgent'] and not e['earlier'] and not e.get('step'): claim('I10 an urgent rollback that may undo a revocation needs --unheard', e['unheard'] or not (e['alone'] or is_delegated(e['c'])), e)
         for f in acked:
             if f['c'] == e['c'] and f['t1'] < e['t0'] and not apart(e['c'], e['t1']): claim('I14 later is higher', f['got']['version'] < g['version'], e, f)
             # f was begun and acknowledged within e's command, after 0.3 s of grace for e to start, and e was signed above it
@@ -106,6 +109,8 @@ def check(E):
         claim('C1 I9 I19 exit statuses', e['exit'] <= 0 or e['exit'] == 1 and e['err'].strip() or e['exit'] == 3 and e['alone'] and 'is saved' in e['err'], e, e['err'])
         if e['rc'] > 0 and e['named']:
             claim('I7 I10 a refused rollback names revocations that it would undo', e['op'] == 'rollback' and (forked(e['c'], e['t1']) or all(v not in rel[e['c']] or v > e['target'] and rel[e['c']][v]['urgent'] or any(x['c'] == e['c'] for x in alone) for v in e['named'])) and not set(e['named']) <= set(e['undo']), e, e['err']); continue
+        if e['rc'] > 0 and 'a revocation that is unknown here' in e['err']:
+            claim('I10 only a signer that may have missed a revocation is refused a rollback', e['urgent'] and not e['unheard'] and may_have_missed(e) and '--unheard' in e['err'], e, e['err']); continue
         if e['rc'] > 0:
             if 'names no roots' in e['err'] and e.get('bytes', 99) < 10: continue
             if e.get('step') and (any(f is not e and f['c'] == e['c'] and f['t0'] < e['t1'] and e['t0'] < f['t1'] for f in decides) or 'ahead of this' in e['err'] and skew(e['t1'], 1) > 120 or '--abandon' in e['err']): continue
@@ -133,6 +138,9 @@ def check(E):
         for e in acked:
             if e['c'] == u['c'] and not e['got']['urgent'] and u['t1'] < e['t0'] and e['t1'] < back and not any(x['c'] == e['c'] and x['got']['urgent'] and x is not u and u['t0'] < x['t1'] < e['t1'] for x in acked):
                 claim('I20 an outage revocation beats a routine release made meanwhile', (e['c'], e['got']['version']) not in shown or any(x['got'] and any(c['class'] == e['c'] and c['conflict'] for c in x['got']['classes']) for x in K['istatus'] if back < x['t0'] < back + 10), e, (u['m'], u['got']['version'], e['err']))
+    for e in K['crossed']:
+        claim('I20 an outage revocation conflicts with one made meanwhile', e['named'], e)
+        claim('I7 an outage release costs no version to go back to', e['rc'] == 0, e, e['err'])
     for e in K['ilog']:
         have = {(l.get('class'), l.get('version')) for l in e['lines']}; claim('A11 log works', e['rc'] == 0, e)
         for a in acked:
@@ -141,22 +149,24 @@ def check(E):
         if e['lie']: claim('A9 audit fails a log that lacks a line', e['rc'] == 1, e); continue
         claim('A9 audit passes an honest log', e['rc'] == 0 == e['export_rc'], e, (e['faults'], e['err'])); have = {(c, v): p for c, v, p in e['lines']}
         for a in acked:
-            if a['t1'] < e['t0'] and (a['m'] == 'M') == (e['m'] == 'M') and not lost(a): claim('A8 each acknowledged release has a proven line', (p := have.get((a['c'], a['got']['version']))) == 'proven' or p and K['run'][0]['args'].get('old_runner') or p == 'revoked-key' and any(r['op'] == 'revoke' for r in K['rotate']), a, (e['m'], p))
+            if a['t1'] < e['t0'] and (a['m'] == 'M') == (e['m'] == 'M') and not lost(a): claim('A8 each acknowledged release has a proven line', (p := have.get((a['c'], a['got']['version']))) == 'proven' or p == 'revoked-key' and any(r['op'] == 'revoke' for r in K['rotate']), a, (e['m'], p))
     for e in K['istatus']:
-        if e['got'] and lately(['snapshot'], 0, e['t1']) and [c['class'] for c in e['got']['classes'] if c['suspected_theft']] == ['dis']: continue  # K7: its log does lack that release
-        if e['final']: claim('I13 status passes once all is healed', e['rc'] == 0, e, e['err'])
+        named = re.findall(r'[\w.-]*\w', ' '.join(re.findall(r'not in its log, of (.*?)\. ', e['err'])))  # once the key is replaced, only the message names the class
+        stolen = [c['class'] for c in (e['got'] or {}).get('classes', ()) if c['suspected_theft'] or c['class'] in named]
+        forgot = stolen == ['dis'] and lately(['snapshot'], 0, e['t1'])  # K7: its log does lack that release
+        if e['final']: claim('I13 status passes once all is healed', e['rc'] == 0 or forgot, e, e['err'])
         if e['got']:
-            claim('K7 no theft is suspected without one', not e['got']['suspected_theft'] or (e['got']['store_failure'] and in_outage(e)) or any(apart(c['class'], e['t1']) for c in e['got']['classes'] if c['suspected_theft'] or c['conflict']), e)
+            claim('K7 no theft is suspected without one', not e['got']['suspected_theft'] or (e['got']['store_failure'] and in_outage(e)) or forgot or stolen and all(apart(c, e['t1']) for c in stolen), e, stolen)
             for c in e['got']['classes']:
                 claim('I12 no conflict without cause', not c['conflict'] or apart(c['class'], e['t1']) or revoked(c['class'], e['t0'], e['t1'], True) or any(x['c'] == c['class'] and x['t0'] < e['t1'] for x in alone), e, c)
                 past = [a['got']['version'] for a in acked if a['c'] == c['class'] and a['t1'] < e['t0'] and a['m'] != 'M']
                 if past and e['m'] != 'M' and not in_outage(e) and not apart(c['class'], e['t1']): claim('I18 status has the last acknowledged', c['version'] >= max(past), e, c)
     for e in K['mistake']: claim(f"{e['kind']} I9 a mistake is refused", e['rc'] < 0 or e['rc'] in ((1, 2) if e['kind'] == 'I5' else (e['want'],)) and e['err'].strip(), e, e['err'])
-    for e in K['refusal']: claim('C14 I13 a refused reload fails issuer status', e['rc'] == 1 or e['earlier'], e)
+    for e in K['refusal']: claim('C14 I13 a refused reload fails issuer status', e['rc'] == 1, e)
     for e in K['probe']: claim('G8 ready while a peer answers', e['code'] == 200, e)
     for e in K['write']: claim('C5 the API is read-only', 400 <= e['code'] < 500, e)
     for e in K['served']: claim('M8 a served head is small and fresh', e['code'] == 404 and e['name'] == 'heartbeats' or e['code'] == 200 and e['bytes'] <= 65536 and re.search(r'max-age=1\b', e['cache']), e)
-    for e in K['oversize']: claim('L1 a wire keeps to the lower mtu', not e['frames'], e)
+    for e in K['oversize']: claim('L1 a wire keeps to the lower mtu', not e['frames'] or any(f['d'] == 'g1' and f['kind'] in ('nodata', 'wipe', 'restore', 'both') and f['t0'] < e['t'] < f['t'] + 60 for f in K['healed']), e)  # a gateway that has lost its rows learns the mtu in a round trip
     for e in K['leak']: claim({'secret': 'K1 K6 I14 no secret key leaves the issuer', 'address': 'B7 I2 the issuer saves no address'}[e['what']], not e['found'], e)
     for e in K['astray']: claim('C11 a hook has its directory and file', not e['found'], e)
     told = [e for e in K['istatus'] if e['got']]
@@ -184,7 +194,7 @@ def check(E):
         if e['k'] == 'export' and 'lacks the active bundle' in e['err']: return under_load and any(r['t0'] < e['t1'] and e['t0'] - 40 < r['t1'] for r in K['rotate']) or any(f['d'] == e['d'] and f['kind'] == 'cache' and f['t'] < e['t1'] for f in K['fault'])
         return e['k'] == 'import' and bool(lines) and all(map(is_fair, lines))
     for k in ('rotate', 'export', 'import'):
-        for e in K[k]: claim(f'C16 K2 {k} works', e['rc'] <= 0 or (e.get('op') == 'revoke' and 'these delegated classes are not overruled: maps.' in e['err']) or lacks_only(e) or is_full(e) or in_outage(dict(e, m=e.get('d', 'A'))) or any(f['d'] == e.get('d') and f['t0'] < e['t1'] and e['t0'] < f['t'] and f['kind'] in ('wipe', 'restore', 'floor', 'nodata', 'both', 'clock', 'kill', 'ikill', 'term', 'full', 'power', 'ipower', 'upgrade', 'swap', 'snapshot', 'adopt') for f in K['healed']), e, e['err'][-300:])
+        for e in K[k]: claim(f'C16 K2 {k} works', e['rc'] <= 0 or (e.get('op') == 'revoke' and 'these delegated classes are not overruled: maps.' in e['err']) or lacks_only(e) or is_full(e) or in_outage(dict(e, m=e.get('d', 'A'))) or any(f['d'] == e.get('d') and f['t0'] < e['t1'] and e['t0'] < f['t'] and f['kind'] in ('wipe', 'restore', 'floor', 'nodata', 'both', 'clock', 'kill', 'ikill', 'term', 'full', 'power', 'ipower', 'upgrade', 'snapshot', 'adopt') for f in K['healed']), e, e['err'][-300:])
     for e in K['died'] + K['panic'] + K['harness']: claim('D14 nothing ends unasked', False, e)
     for e in K['ready']: claim('D14 a daemon starts', e['ok'], e)
     for e in K['stop']:
@@ -194,9 +204,10 @@ def check(E):
     for e in K['settled'] if K['stolen'] else ():
         if e['d'] != 'beam': claim('K8 K10 no device ends on a thief\'s bundle', all(e['files'].get('dis') != x['got']['sha256'] for x in K['stolen']), e)
     for e in acked:
-        if e['op'] == 'rollback' and not e['earlier']:
+        if e['op'] == 'rollback':
             after = min(v for v, l in rel[e['c']].items() if v > e['target'] and not l['resigned'] and (l['sha256'] != e['got']['sha256'] or v == e['got']['version']))
             undone = [v for a in acked if a['c'] == e['c'] and a['got']['urgent'] and e['target'] < (v := a['got']['version']) < e['got']['version'] and a['got']['sha256'] != e['got']['sha256'] and not lost(a) and (a['m'] == e['m'] != 'CI' or not apart(e['c'], e['t1']))]
+            undone = [v for v in undone if not any(a['c'] == e['c'] and a['op'] == 'rollback' and a['target'] < v < a['got']['version'] < e['got']['version'] for a in acked)]  # an earlier rollback answers for those
             claim('I10 a rollback undoes only the revocations that were chosen', all(e['urgent'] and v in (after, *e['undo']) for v in undone), e, (undone, after))
     for e in K['carried']:
         if e['rc'] >= 0 and not any(r['t0'] < e['t1'] and ack[e['c'], e['version']]['t0'] < r['t1'] for r in K['rotate']): claim('I19 export --without-store carries the release', e['rc'] == 0 and e['shown'] and (e['shown']['newest_version'] if e['shown']['state'] == 'retired' else e['shown']['version'] or 0) >= e['version'], e, (e['err'], e['said'], e['shown']))
@@ -209,10 +220,10 @@ def check(E):
     for e in K['healed']: spans[e['d'], e['kind']].append((e['t0'], e['t'], e['c']))
     def during(d, kinds, a, b, c=None): return any(x <= b and a <= y and (c is None or k != 'damage' or cc == c) for k in kinds + ('nodata', 'both') * ('restore' in kinds) + ('adopt',) * ('power' in kinds) for x, y, cc in spans[d, k])
     def life(d, t): return sum(x < t for k in ('wipe',) for x, y, _ in spans[d, k])
-    draws = collections.defaultdict(list); owed, drawn = {}, {}
+    draws = collections.defaultdict(list); owed = {}
     for e in K['status'] + [dict(e, t0=e['t'], t1=e['t']) for e in K['settled'] if e['why'] == 'newcomer']:
         if e['got'] and e['got']['first_stage'] and not during(e['d'], ('wipe', 'restore', 'floor', 'power'), e['t0'], e['t1']):
-            x, mine = float(e['got']['first_stage'][:-1]), draws[e['d'], life(e['d'], e['t1'])]; claim('R2 a device draws once', not mine or mine[-1] == x or during(e['d'], ('both',), drawn[e['d']], e['t1']), e, (mine, x)); mine += [x] * (mine[-1:] != [x]); drawn[e['d']] = e['t1']
+            x, mine = float(e['got']['first_stage'][:-1]), draws[e['d'], life(e['d'], e['t1'])]; claim('R2 a device draws once', not mine or mine[-1] == x, e, (mine, x)); mine += [x] * (mine[-1:] != [x])
     def in_stage(d, t, ro, since=INF, draw=None): share, groups, _ = terms(ro); return share == 100 or bool(groups & set(functools.reduce(operator.iadd, settings(d, 'groups', min(t, since), t), []))) or (float(draw[:-1]) if draw else min(draws[d, life(d, t)] or [0])) <= share
     def floorless(d, t):  # nobody runs `device init` after these faults, so the device may wait again after every start (runbook 12)
         return any(life(d, y) == life(d, t) and x < t for k in ('floor', 'both') for x, y, _ in spans[d, k])
@@ -221,11 +232,16 @@ def check(E):
     def superseded_at(c, v):
         l = rel[c][v]; return min((a['t1'] for a in acked if a['c'] == c and not a['alone'] and not lost(a) and not any(x['kind'] == 'rival' and x['routine'] == a['got'] and x['urgent']['version'] == v for x in K['forgotten']) and a['t0'] > born(l) and a['got']['version'] > v), default=INF)
     superseded_at = functools.cache(superseded_at)
+    def may_be_forgotten(c, v):  # whether the last revocation up to this version was made while its signers were apart
+        u = rel[c].get(max((w for w, l in rel[c].items() if w <= v and l['urgent'] and not l['resigned'] and 'general' not in l), default=0)); thefts = [x['t'] for x in K['stolen'] if x['got'] == u]
+        return bool(u) and (bool(thefts) or apart(c, dated.get((c, u['issued_unix_ms']), dict(t1=born(u)))['t1']))
+    def is_left_behind(c, v, t):  # runbook 3: `revoke`, and the rotation of a restored issuer, may not sign this release again
+        return any(r['t0'] < t and born(rel[c][v]) < r['t1'] and (r['op'] == 'revoke' or lately(['irestore', 'ifloor', 'snapshot', 'brestore'], born(rel[c][v]), r['t1'])) for r in K['rotate'])
     for e in K['status']:
         d, g = e['d'], e['got']; swapping = during(d, ('wipe', 'restore', 'floor', 'power'), e['t0'], e['t1'])
         claim('C2 status answers', bool(g) or swapping, e)
         if not g or swapping: continue
-        fine = True; old = earlier(d, e['t0'], e['t1']); may_fail = bool(g['storage_trouble'] or g.get('floor_trouble') and floorless(d, e['t1']) or g.get('opa_faults')) or any(h['state'] != 'succeeded' for h in (g['hooks'] or {}).values())
+        fine = True; may_fail = bool(g['storage_trouble'] or g.get('floor_trouble') and floorless(d, e['t1']) or g.get('opa_faults')) or any(h['state'] != 'succeeded' for h in (g['hooks'] or {}).values())
         for c, s in g['classes'].items():
             v = s['version']; takes, *unsure = taken(d, c, e['t0'], e['t1'])
             if unsure: may_fail = True; owed.pop((d, c), 0); continue
@@ -233,15 +249,15 @@ def check(E):
             if takes: seen[d, c].append((e['t0'], e['t1'], v, s['sha256'], e))
             if takes and s['state'] != 'retired': fine &= v is not None and s['state'] not in ('rejected', 'no-room', 'disputed') and s['confirmed_age_s'] is not None and s['confirmed_age_s'] <= (e.get('max_age') or 0) and not s['missing_urgent_version']
             u, since = owed.get((d, c), (0, 0)); ro = s.get('rollout'); may_fail |= takes and bool(s['note'] or s['missing_urgent_version'])
-            if takes and v and v < u and since < e['t0'] and not earlier(d, since, e['t1']) and not during(d, ('wipe', 'restore', 'floor', 'full', 'cache'), since - 1, e['t1']) and not during(d, ('power', 'kill', 'clock'), since, since + 1): claim('C4 a missing urgent version is remembered', (s['missing_urgent_version'] or 0) >= u, e, (c, u, since, s))
+            if takes and v and v < u and since < e['t0'] and not during(d, ('wipe', 'restore', 'floor', 'full', 'cache'), since - 1, e['t1']) and not during(d, ('power', 'kill', 'clock'), since, since + 1): claim('C4 a missing urgent version is remembered', (s['missing_urgent_version'] or 0) >= u, e, (c, u, since, s))
             if takes and s['missing_urgent_version']:
-                claim('C4 a missing urgent version is one', rel[c].get(s['missing_urgent_version'], {}).get('urgent') or any(x['c'] == c and x['op'] == 'halt' and x['t0'] < e['t1'] for x in alone) and general(c, s['missing_urgent_version']) < s['missing_urgent_version'], e, (c, s))
+                claim('C4 a missing urgent version is one', rel[c].get(s['missing_urgent_version'], {}).get('urgent') or c in made_up, e, (c, s))
                 if s['missing_urgent_version'] > u: owed[d, c] = (s['missing_urgent_version'], e['t1'])
             if ro and takes:
                 l = rel[c].get(ro['version']); claim('R1 status has the signed terms', l and 'general' in l and (ro['sha256'], ro['stage']) == (l['sha256'], l['rollout']['stage']) and (not g['first_stage'] or during(d, ('reload',), born(l) if ro['state'] == 'active' else e['t0'], e['t1']) or ro['is_in_stage'] == in_stage(d, e['t1'], l['rollout'], INF, g['first_stage'])), e, (c, ro))
                 claim('R10 a rollout is active only if its bundle is', (ro['state'] == 'active') == (v == ro['version']), e, (c, s))
             if s['state'] == 'retired': claim('D12 I8 retired only by a retirement', rel[c].get(s['newest_version'], {}).get('retires'), e, c)
-            if s['state'] == 'disputed': claim('D4 no dispute without a conflict', any(x['c'] == c for x in alone) or c == 'dis' or 'a later root has replaced' in s['note'] and (old or any(r['op'] == 'revoke' and r['t0'] < e['t1'] and born(rel[c][v]) < r['t1'] for r in K['rotate'])) or lately(['brestore'], 0, e['t1']), e, s)
+            if s['state'] == 'disputed': claim('D4 no dispute without a conflict', any(x['c'] == c and x['t0'] < e['t1'] for x in alone) or may_be_forgotten(c, v) or 'a later root has replaced' in s['note'] and (is_left_behind(c, v, e['t1']) or rel[c].get(s['newest_version'], {}).get('retires')), e, s)
             if s['state'] == 'rejected': claim('C10 rejected only by its check', enrol[d]['check'] and c == 'bans', e, s)
             if s['state'] == 'no-room': claim('D8 no-room only if it does not fit', enrol[d]['cap'] < 60, e, (c, s))
             if s['newest_version']: claim('B6 newest is a real version', s['newest_version'] in rel[c], e, c)
@@ -251,7 +267,7 @@ def check(E):
             claim('T3 current is the newest known', s['state'] != 'current' or s['newest_version'] == v, e, c); t = l['issued_unix_ms'] / 1e3
             claim('T2 age is not too low', s['age_s'] is None or e['t0'] - t - .02 <= s['age_s'] or bool(skews) and e['t0'] - dated.get((c, l['issued_unix_ms']), e)['t1'] - .02 <= s['age_s'], e, (c, e['t0'] - t, g['clock'], g['daemon'], s))
             if not skew(e['t1'], 1) and not wrong(d, e['t1'], 1) and not wrong(d, e['t1'], -1): claim('T2 age is known and not too high', s['age_s'] is not None and s['age_s'] <= e['t1'] - t + 1, e, (c, e['t1'] - t, g['clock'], s))
-            if s['confirmed_age_s'] is not None: claim('T3 confirmed only while newest', e['t0'] - s['confirmed_age_s'] <= superseded_at(c, v) + .02 + min(skew(e['t1'], 1), 90), e, (c, s, superseded_at(c, v)))
+            if s['confirmed_age_s'] is not None: claim('T3 confirmed only while newest', e['t0'] - s['confirmed_age_s'] <= superseded_at(c, v) + .02 + min(skew(superseded_at(c, v), 1, c), 90), e, (c, s, superseded_at(c, v)))
         if g.get('faults') is not None and not during(d, ('reload',), e['t0'], e['t1']):
             unwell = [c for c, s in g['classes'].items() if s['state'] not in ('relaying', 'retired') and (s['version'] is None or s['missing_urgent_version'] or s['state'] in ('rejected', 'disputed', 'no-room'))]
             if unwell: claim('C3 C9 faults has each class that is not in force', g['faults'], e, {c: g['classes'][c] for c in unwell})
@@ -261,7 +277,7 @@ def check(E):
             if e['rc'] == 2 and fine and g['classes']: claim('C3 max-age fails only with cause', may_fail or 'hook' in e['err'] or all(s['state'] in ('retired', 'relaying') for s in g['classes'].values()), e, e['err'])
     for e in K['metrics']:
         for name, v in e['got'].items():
-            if v and re.match('bundle_(rejected|disputed)', name) and not not_upgraded(e['d'], e['t0'], e['t1']): claim('C9 the metric fault', e['got'].get('fault' + name[name.index('{'):]) == 1, e, name)
+            if v and re.match('bundle_(rejected|disputed)', name): claim('C9 the metric fault', e['got'].get('fault' + name[name.index('{'):]) == 1, e, name)
             if m := re.match(r'bundle_version{class="(.*)"}', name):
                 l = rel[m[1]].get(int(v)); claim('C9 metrics', l and e['t0'] - .02 <= e['got'].get(f'bundle_age_seconds{{class="{m[1]}"}}', INF) + l['issued_unix_ms'] / 1e3 <= (INF if skew(e['t1'], 1) or wrong(e['d'], e['t1'], 1) or wrong(e['d'], e['t1'], -1) else e['t1'] + 1), e, name)
                 if l: seen[e['d'], m[1]].append((e['t0'], e['t1'], int(v), l['sha256'], e))
@@ -281,7 +297,7 @@ def check(E):
             if h: claim('B1 D1 only signed bytes', True, e); claim('C10 a failed check keeps it out', not (enrol[d]['check'] and c == 'bans' and h in poison), e)
             if h and (ways := [rel[c][w] for w, t in by_sha[h] if t <= t1 and v in (None, w)]) and all('general' in l for l in ways):
                 claim('R1 a staged bundle is active only in its stage', any(in_stage(d, t1, l['rollout'], born(l)) for l in ways), e, (c, ways[-1]))
-                if any(terms(l['rollout'])[2] for l in ways): claim('R6 T7 a scheduled bundle is never early', any(terms(l['rollout'])[2] <= t1 + skew(t1, 1) for l in ways), e, (c, ways[-1]))
+                if any(terms(l['rollout'])[2] for l in ways): claim('R6 T7 a scheduled bundle is never early', any(terms(l['rollout'])[2] <= t1 + skew(t1, 1, c) for l in ways), e, (c, ways[-1]))
             wiped = max((y for x, y, _ in spans[d, 'wipe'] if y < t1), default=0)
             # `/status` and the metrics may trail `active/` by one sync, so a file is held against them only after 1 s
             prior = [p for p in done[-60:] if wiped < p[0] < t0 - (1 if (e['k'] in ('status', 'metrics') or h is None) and p[2]['k'] in ('file', 'bundle') else 0)]
@@ -289,15 +305,15 @@ def check(E):
             if h: claim('B2 D2 never backward', bool(fits), e, (c, v, [w for w, _ in by_sha[h]], top[:2], top[2] and top[2]['k']))
             elif top[1]:
                 held = max((p for p in prior if p[3]), key=lambda p: p[0], default=None)
-                if held: claim('B4 D1 what was active stays', bool(fits) or False in taken(d, c, held[0], t1) or earlier(d, held[0], t1) and any('general' in rel[c][w] for w, t in by_sha[held[3]] if t <= t1) or during(d, ('damage', 'restore', 'floor'), held[0] - 30, t1, c) or floorless(d, t1) and any(x['d'] == d and held[0] < x['t'] < t1 for x in K['stopping']), e, (c, held[:2], held[2]['k'], e['got']['classes'][c] if e['k'] == 'status' else ''))
+                if held: claim('B4 D1 what was active stays', bool(fits) or False in taken(d, c, held[0], t1) or during(d, ('damage', 'restore', 'floor'), held[0] - 30, t1, c) or floorless(d, t1) and any(x['d'] == d and held[0] < x['t'] < t1 for x in K['stopping']), e, (c, held[:2], held[2]['k'], e['got']['classes'][c] if e['k'] == 'status' else ''))
             if fits and h: done.append((t1, fits[0], e, h))
         mine = sorted((o for o in obs if o[4]['k'] == 'file'), key=lambda o: o[1])
         for a, b in zip(mine, mine[1:] + [(last,)]):
             if a[3] and a[3] not in by_sha: claim('D5 a damaged bundle is withdrawn', b[0] < a[1] + 40, a[4])
-        heard_of, was_at = (0, 0), None  # what a device of this release saves as soon as it hears it
+        heard_of, was_at = (0, 0), None  # what a device saves as soon as it hears it
         for t0, t1, v, h, e in sorted((o for o in obs if o[4]['k'] == 'status'), key=lambda o: o[0]):
             s, (w, since) = e['got']['classes'][c], heard_of
-            if w and (not_upgraded(d, since, t1) or e['got']['epoch'] > w >> 40 or during(d, ('wipe', 'restore', 'floor', 'full', 'cache'), since - 1, t1) or during(d, ('power', 'kill', 'clock'), since, since + 1) or False in taken(d, c, since, t1)): w, since = heard_of = (0, 0)
+            if w and (e['got']['epoch'] > w >> 40 or during(d, ('wipe', 'restore', 'floor', 'full', 'cache'), since - 1, t1) or during(d, ('power', 'kill', 'clock'), since, since + 1) or False in taken(d, c, since, t1)): w, since = heard_of = (0, 0)
             if w and v and since < t0:
                 if s['state'] == 'current': claim('T3 a restart hides no version that was heard of', v >= w, e, (c, heard_of, s))
                 if v != general(c, v) and was_at and was_at < v: claim('D3 R8 no stage is joined below a version that was heard of', v >= w, e, (c, heard_of, s))
@@ -306,7 +322,7 @@ def check(E):
         known = (0, 0); heard = None
         for t0, t1, v, h, e in sorted((o for o in obs if o[4]['k'] == 'status'), key=lambda o: o[0]):
             s = e['got']['classes'][c]
-            if during(d, ('wipe', 'restore', 'floor', 'kill', 'cache', 'power', 'upgrade', 'clock', 'full'), known[1] - 3, t1) or e['got']['daemon'] != 'running' or during(d, ('swap',), known[1] - 3, t1): known = (0, t1)
+            if during(d, ('wipe', 'restore', 'floor', 'kill', 'cache', 'power', 'upgrade', 'clock', 'full'), known[1] - 3, t1) or e['got']['daemon'] != 'running': known = (0, t1)
             if s['state'] == 'current' and known[1] < t0: claim('T3 current hides no version shown before' + ' (across a new root)' * (e['got']['epoch'] > known[0] >> 40), v >= general(c, known[0]), e, (c, known, s))
             if heard and v and (heard[2] or 0) < v < heard[0] and heard[3] == e['got']['epoch'] and not any(x['d'] == d and heard[1] - 1 < x['t'] < t1 for x in K['stopping']):
                 claim('B3 D3 a superseded release is activated only for an urgent version', any(l['urgent'] and (heard[2] or 0) < w <= v for w, l in rel[c].items()), e, (c, heard, s))
@@ -365,14 +381,17 @@ def check(E):
         for a, b in zip(es, es[1:] + [dict(at=last, how=None)]):
             if b['at'] > last or during(d, kinds, a['at'] - 3, b['at']): continue
             if a['how'] == 'fail': claim('C13 a failed hook is run again', b['at'] < a['at'] + 30, a)
-            if a['how'] == 'end' and b['how'] == 'begin' and not earlier(d, a['at'], b['at']) and (l := rel[c].get(b['version'])) and 'rollout' in l and not l['resigned'] and (p := before(c, general(c, b['version']))) and p['version'] == general(c, a['version']): claim('C12 no hook for a rollout step with the same bundle', a['sha'] != b['sha'], b, a)
+            if a['how'] == 'end' and b['how'] == 'begin' and (l := rel[c].get(b['version'])) and 'rollout' in l and not l['resigned'] and (p := before(c, general(c, b['version']))) and p['version'] == general(c, a['version']): claim('C12 no hook for a rollout step with the same bundle', a['sha'] != b['sha'], b, a)
         for e in es:
             if e['at'] > last: break
-            l = rel[c].get(e['version']); claim('C12 a hook is told a real release', l and 'general' in l and e['retired'] and earlier(d, e['at'], e['at']) or l and l['retires'] == e['retired'] and e['sha'] == ('-' if l['retires'] else l['sha256']), e)
+            l = rel[c].get(e['version']); claim('C12 a hook is told a real release', l and l['retires'] == e['retired'] and e['sha'] == ('-' if l['retires'] else l['sha256']), e)
             reset = begun and during(d, ('wipe', 'restore'), begun['at'] - 1, e['at'])
             if e['how'] == 'begin' and begun: claim('C12 hooks never go backward', e['version'] >= begun['version'] or during(d, ('wipe',), begun['at'], e['at']), e, begun)
             if e['how'] != 'begin' and begun: claim('C12 hooks never overlap', e['pid'] == begun['pid'] or reset, e, begun)
             if e['how'] == 'begin': begun = e
+    def is_later(l, a):  # than an acknowledged decision. With wrong clocks, by the command that made it, or as the release of that decision's date
+        cause = dated.get((l['class'], l['issued_unix_ms']))
+        return l['issued_unix_ms'] >= a['got']['issued_unix_ms'] if not skews else cause['t1'] > a['t0'] if cause else any(born(x) >= a['t0'] and x.get('rollout', {}).get('sha256') == l['sha256'] for x in rel[l['class']].values())
     for e in K['settled']:
         d = e['d']
         if e['why'] == 'fleet' and d not in ('beam', 'j1', 'h2') and e['got']: claim('K1 devices learn new keys', e['got']['epoch'] >= max(e['want'].values()) >> 40, e)
@@ -380,19 +399,19 @@ def check(E):
             if False in taken(d, c, e['t'], e['t']): claim('C14 D12 a class that is not taken has no bundle', c not in e['files'], e, c); continue
             s, l = (e['got'] or {'classes': {}})['classes'].get(c, {}), rel[c].get(w); name = {'fleet': 'D14 B5 all agree with the issuer', 'parcel': 'C16 a parcel brings all', 'newcomer': 'D11 a holder brings up a newcomer'}[e['why']]
             if not l: continue
-            bad_here = lambda l: enrol[d]['check'] and c == 'bans' and l['sha256'] in poison; ro = l.get('rollout'); runs_it = s.get('version') == w + 64; due = ro and not (ancient and d[:2] in ('o0', 'o1')) and terms(ro)[2] < e['t'] + skew(e['t'], 1) * runs_it and in_stage(d, e['t'], ro, born(l) if runs_it else INF, e['got']['first_stage']); r = rel[c][w + 64] if due and not bad_here(rel[c][w + 64]) else l
+            bad_here = lambda l: enrol[d]['check'] and c == 'bans' and l['sha256'] in poison; ro = l.get('rollout'); runs_it = s.get('version') == w + 64; due = ro and terms(ro)[2] < e['t'] + skew(e['t'], 1) * runs_it and in_stage(d, e['t'], ro, born(l) if runs_it else INF, e['got']['first_stage']); r = rel[c][w + 64] if due and not bad_here(rel[c][w + 64]) else l
             if bad_here(r): claim('C10 shows rejected', s.get('state') == 'rejected' or e['why'] == 'parcel', e, s); continue
             ok = s.get('state') == ('retired' if r['retires'] else 'current') and s['newest_version'] == r['version'] and e['files'].get(c) == (None if r['retires'] else r['sha256'])
             if due and r is l: claim('C10 shows rejected', (s.get('rollout') or {}).get('state') == 'rejected' or e['why'] == 'parcel', e, s); ok = e['files'].get(c) == (None if r['retires'] else r['sha256'])
             late = due and terms(ro)[2] and (s.get('rollout') or {}).get('state') in ('scheduled', 'awaits-time') and e['why'] != 'fleet'  # R7: by the signed time's journey
-            if not ok and (d == 'beam' and e['waited'] < 600 or (enrol[d]['budget'] or INF) <= 1e6 or late or ancient and d in ('o0', 'o1') and c in ('maps', 'dis') and s.get('state') == 'waiting'): continue
+            if not ok and (d == 'beam' and e['waited'] < 600 or (enrol[d]['budget'] or INF) <= 1e6 or late): continue
             claim(name, ok, e, (c, w, r['version'], e['got'] and e['got']['problems'], s))
             if ok: claim('C3 C4 no alarm outlasts agreement', not s['missing_urgent_version'] and (s['note'] == s['rollout']['note'] if due and r is l and s['state'] == 'rejected' else not s['note']), e, (c, s))
             if ro: claim('R1 R8 the stage, and only it, ends on the staged bundle', ok, e, (c, due))
             mine = [x for x in runs.get((d, c), ()) if x['at'] < e['t'] and x['how'] == 'end']
             if ok and mine and e['why'] == 'fleet' and K['hook'][-1]['t'] > e['t'] and (e['got']['hooks'].get(c) or {}).get('state') in ('succeeded', None): claim('C12 the last hook is for the newest', mine[-1]['sha'] == ('-' if r['retires'] else r['sha256']), e, (c, w, mine[-1]))
             newest = max((a for a in acked if a['c'] == c and a['t1'] < e['t']), key=lambda a: a['got']['version'], default=None)
-            if newest and e['why'] == 'fleet': claim('I18 B3 the fleet ends on the last decision', (l['sha256'], l['issued_unix_ms']) == (newest['got']['sha256'], newest['got']['issued_unix_ms']) or (c, w) not in ack and (l['issued_unix_ms'] >= newest['got']['issued_unix_ms'] or skews), e, (c, l, newest))
+            if newest and e['why'] == 'fleet': claim('I18 B3 the fleet ends on the last decision', (l['sha256'], l['issued_unix_ms']) == (newest['got']['sha256'], newest['got']['issued_unix_ms']) or (c, w) not in ack and is_later(l, newest), e, (c, l, newest))
     # ---- clocks, disks and upgrades, as status shows them
     for e in K['status']:
         d, g = e['d'], e['got']
@@ -408,9 +427,9 @@ def check(E):
     for e in K['status']:
         if e['got']: statuses[e['d']].append(e)
     for f in K['healed']:
-        name = {'full': 'D9 a full disk costs no active bundle', 'upgrade': 'U1 U3 another program keeps each bundle', 'swap': 'U1 U3 another program keeps each bundle', 'adopt': 'D7 a move to another disk keeps each bundle'}.get(f['kind']); d = f['d']
+        name = {'full': 'D9 a full disk costs no active bundle', 'upgrade': 'U1 an upgrade keeps each bundle', 'adopt': 'D7 a move to another disk keeps each bundle'}.get(f['kind']); d = f['d']
         a, b = [e for e in statuses[d] if e['t1'] < f['t0']][-1:], [e for e in statuses[d] if e['t0'] > f['t']][:1]
-        if name and a and b and not floorless(d, b[0]['t1']) and not during(d, ('wipe', 'restore', 'damage', 'reload'), a[0]['t0'] - 5, b[0]['t1']) and not earlier(d, a[0]['t0'], b[0]['t1']):
+        if name and a and b and not floorless(d, b[0]['t1']) and not during(d, ('wipe', 'restore', 'damage', 'reload'), a[0]['t0'] - 5, b[0]['t1']):
             for c, s in a[0]['got']['classes'].items():
                 if s['version']: x = b[0]['got']['classes'].get(c, {}); claim(name, (x.get('version') or 0) >= s['version'] or x.get('state') == 'retired' or rel[c].get(general(c, x.get('newest_version')), {}).get('retires'), b[0], (c, s, x))
     for e in K['adopt']: claim('D7 adopt works', e['rc'] == 0, e, e['err'])
@@ -425,7 +444,8 @@ def check(E):
     # ---- a small revocation in a quiet fleet. "At once" is 15 s here, for a busy machine; a reader of static files polls every 3 s
     for e in K['ping']:
         d = e['d']; name = 'G6 a restarted gateway reaches its trucks' if e['why'] == 'restart' else 'T1 no clock blocks a release' if d[0] == 'w' else 'I1 a linked gateway is current within seconds' if d[0] == 'g' else 'M2 a reader hears at its next poll' if d[0] in 'hx' else 'G1 G4 a guest gets a release at once' if d[0] in 'ij' else 'B11 L2 relays pass a revocation on'
-        claim(name, e['took'] is not None and e['took'] < (25 if e['why'] == 'restart' else 15), e)
+        unknown = (d == 'g2' or d[0] == 'i') * max(0, min(max(x['t'] for x in K['ready'] if x['d'] == m and x['t'] < e['t0']) for m in 'AB'[:1 + bucket]) + 50 - e['t0'])  # I2, G6: an issuer saves no guest, so one that has restarted waits for g2's next poll
+        claim(name, e['took'] is not None and e['took'] < (25 if e['why'] == 'restart' else 15) + unknown, e)
     for e in K['refused']: claim(REFUSALS[e['kind']], (e['rc'] == 0 if e['kind'] == 'K9' else e['rc'] in (1, 2) and e['err'].strip()) and e['before'] == e['after'], e, e['err'])
     for e in K['drill']: name, test, _ = DRILLS[e['what']]; claim(name, test(e), e)
     return bad, n
@@ -469,7 +489,11 @@ def doctor(E, base):
     lies.update({'D4 I10 a device keeps a forgotten revocation': undo, 'I10 no routine publication overwrites an unseen revocation': overwrite, 'C14 a reload is taken, or refused if it is wrong': lambda F: pick(F, kind('reload', bad=True)).update(said=['reloaded']),
             'A1 A3 fewer approvers publish nothing': lambda F: pick(F, lambda e: e.get('step') == 'unapproved').update(rc=3), 'B1 B2 OPA has signed bundles, in order': lambda F: pick(F, kind('opa', d='c0', c='pol'), .9).update(sha=pick(F, lambda e: kind('opa', d='c0', c='pol')(e) and e['sha'], 0)['sha']),
             'C6 OPA loads the active bundle within 5 s': lambda F: [pick(F, kind('opa'))] + [e.update(sha=None) for e in F if e['k'] == 'opa']})
-    def unname(F): pick(F, lambda e: e['k'] == 'decide' and e['op'] == 'rollback' and e['rc'] == 0 and e['undo'] and not e['earlier']).update(urgent=False, undo=[])
+    def cut_off_halt(F): pick(F, lambda e: e['k'] == 'decide' and e['op'] == 'halt' and e['alone'] and e['rc'] == 0 and not e['got'].get('unchanged'))['got'].update(sha256='4' * 64)
+    lies.update({'R1 R4 staging and halting keep the general bundle / without the bucket': cut_off_halt, 'I20 an outage revocation conflicts with one made meanwhile': lambda F: pick(F, kind('crossed', named=True)).update(named=False),
+            'I7 an outage release costs no version to go back to': lambda F: pick(F, kind('crossed', rc=0)).update(rc=1), 'D4 no dispute without a conflict': lambda F: pick(F, lambda e: shown(e) and e['got']['classes'].get('dis', {}).get('version'), 0)['got']['classes']['dis'].update(state='disputed', note='')})
+    lies['I10 an urgent rollback that may undo a revocation needs --unheard'] = lambda F: pick(F, lambda e: e['k'] == 'decide' and e['rc'] == 0 and e['unheard'] and e['alone']).update(unheard=False)
+    def unname(F): pick(F, lambda e: e['k'] == 'decide' and e['op'] == 'rollback' and e['rc'] == 0 and e['undo']).update(urgent=False, undo=[])
     lies.update({'I10 a rollback undoes only the revocations that were chosen': unname, 'I4 I9 a mistake is refused': lambda F: pick(F, kind('mistake', kind='I4')).update(rc=0),
             'C3 C9 faults has each class that is not in force': lambda F: [e['got'].update(faults={}) for e in F if e['k'] == 'status' and e['got']]})
     def status(F, test): return pick(F, lambda e: e['k'] == 'status' and e['got'] and test(e) and e['got']['classes'].get('rev', {}).get('version'))['got']
@@ -484,7 +508,7 @@ def doctor(E, base):
             'G6 a restarted gateway reaches its trucks': lambda F: pick(F, kind('ping', why='restart')).update(took=50), 'D10 32 MB are enough': lambda F: pick(F, kind('memory')).update(bytes=33e6),
             'T4 ages are unknown while the clock is slow': lambda F: status(F, lambda e: e['got']['clock'] == 'slow')['classes']['rev'].update(age_s=1e9), 'T4 only a slow clock is called slow': lambda F: pick(F, shown, 0)['got'].update(clock='slow'),
             'T5 a clock that steps back lowers no age': lambda F: status(F, lambda e: e['d'] == 'w0')['classes']['rev'].update(age_s=-1), 'D9 storage trouble needs a bad disk': lambda F: status(F, lambda e: e['d'] == 'off').update(storage_trouble='full'),
-            'R9 a stage is blocked only for lack of room': lambda F: rollout(F, 'outside', lambda e, ro: e['d'] == 'off')['rollout'].update(state='blocked'), 'D9 a full disk costs no active bundle': lambda F: after(F, 'full'), 'U1 U3 another program keeps each bundle': lambda F: after(F, 'swap', 'upgrade'),
+            'R9 a stage is blocked only for lack of room': lambda F: rollout(F, 'outside', lambda e, ro: e['d'] == 'off')['rollout'].update(state='blocked'), 'D9 a full disk costs no active bundle': lambda F: after(F, 'full'), 'U1 an upgrade keeps each bundle': lambda F: after(F, 'upgrade'),
             'D7 a move to another disk keeps each bundle': lambda F: after(F, 'adopt'), 'D7 adopt works': lambda F: pick(F, lambda e: e['k'] == 'rotate').update(k='adopt', d='g0', rc=1),
             'A6 approve shows the note': lambda F: pick(F, kind('approved')).update(shown=''), 'A5 a proposal publishes nothing before submit': lambda F: pick(F, kind('ilog'), 0)['lines'].append(dict(note=pick(F, kind('approved'), .999)['note'])),
             'V5 the report counts from publication': lambda F: report(F, lambda x: x.get('since') is not None).update(since=1e4)})
@@ -493,7 +517,7 @@ def doctor(E, base):
     def tell(name):
         try: lies[name](E)
         except IndexError: return 'NO PLACE FOR'
-        return 'caught' if len(check(E)[0][name]) > len(base.get(name, ())) else 'MISSED'
+        name = name.split(' / ')[0]; return 'caught' if len(check(E)[0][name]) > len(base.get(name, ())) else 'MISSED'
     with multiprocessing.get_context('fork').Pool(3, maxtasksperchild=1) as pool: verdicts = pool.map(tell, lies, 1)  # each lie has a fresh copy of the record
     for verdict, name in zip(verdicts, lies): print(verdict, name)
     return set(verdicts) != {'caught'}

@@ -33,7 +33,7 @@ import time
 import traceback
 import zipfile
 
-ALL = 'kill,term,pause,cut,move,restore,floor,wipe,damage,cache,ikill,ipause,icut,irestore,pubkill,outage,rotate,retire,parcel,full,ifull,ifloor,revoke,rotkill,power,ipower,slow,nodata,both,clock,web,mdelete,reload,ireload,opakill,swap,race,split,snapshot,trust,adopt'
+ALL = 'kill,term,pause,cut,move,restore,floor,wipe,damage,cache,ikill,ipause,icut,irestore,pubkill,outage,rotate,retire,parcel,full,ifull,ifloor,revoke,rotkill,power,ipower,slow,nodata,both,clock,web,mdelete,reload,ireload,opakill,race,split,crossed,snapshot,trust,adopt'
 ap = argparse.ArgumentParser(); ap.add_argument('bin'); ap.add_argument('out'); ap.add_argument('--bucket', action='store_true')
 ap.add_argument('--seed', type=int, default=1); ap.add_argument('--rounds', type=int, default=4); ap.add_argument('--load', type=float, default=40)
 ap.add_argument('--faults', default=ALL); ap.add_argument('--settle', type=float, default=130); ap.add_argument('--pace', type=float, default=1.5)
@@ -42,15 +42,14 @@ ap.add_argument('--beam', type=float, default=0, help='how long to wait for the 
 ap.add_argument('--twins', action='store_true', help='publish the same files to two classes, and sometimes empty or tiny ones')
 ap.add_argument('--small', action='store_true', help='leave out the 8 MB class'); ap.add_argument('--log', default='info')
 ap.add_argument('--many', action='store_true', help='40 classes with uneven traffic'); ap.add_argument('--old', help='start all on this earlier program; upgrade the issuers in round 1, and half of the devices at random')
-ap.add_argument('--downgrade', action='store_true', help='with --old: two devices go back in round 2, and forward again in round 3'); ap.add_argument('--calm', type=float, default=8, help='the longest pause between two faults of the issuers'); ap.add_argument('--publishers', type=int, default=4); ap.add_argument('--beam-rate', default='2Mbit')
+ap.add_argument('--calm', type=float, default=8, help='the longest pause between two faults of the issuers'); ap.add_argument('--publishers', type=int, default=4); ap.add_argument('--beam-rate', default='2Mbit')
 ap.add_argument('--rollouts', type=float, default=.25, help='the share of routine publications that are staged or scheduled')
 ap.add_argument('--more', default='', help='faults to add: islow, ifast (issuers\' clocks), brestore (the bucket), rival, theft'); ap.add_argument('--less', default='', help='faults to leave out')
-ap.add_argument('--no-web', action='store_true', help='no nginx: every reader uses --serve directly'); ap.add_argument('--mock-s3', action='store_true', help='s3.py in place of weed'); ap.add_argument('--no-drills', action='store_true'); ap.add_argument('--panel', action='store_true'); ap.add_argument('--opa', action='store_true'); ap.add_argument('--mixed', help='an earlier program: two devices stay on it, and six go back and forth')
-ap.add_argument('--old-runner', action='store_true', help='with --mixed, --bucket and --rollouts 0: the runner has the earlier program too')
+ap.add_argument('--no-web', action='store_true', help='no nginx: every reader uses --serve directly'); ap.add_argument('--mock-s3', action='store_true', help='s3.py in place of weed'); ap.add_argument('--no-drills', action='store_true'); ap.add_argument('--panel', action='store_true'); ap.add_argument('--opa', action='store_true'); ap.add_argument('--mixed', help='an earlier program, on which two devices stay')
+ap.add_argument('--old-runner', action='store_true', help='with --mixed and --bucket: the runner has the earlier program too')
 try: os.setsid()  # or the end of the shell that started this would hang up a paused daemon
 except OSError: pass
-A = ap.parse_args(); MOCK = os.path.abspath(os.path.dirname(__file__) + '/s3.py'); BIN = os.path.abspath(A.bin); OLD = A.old and os.path.abspath(A.old); FAULTS = set(f'{A.faults},{A.more}'.split(',')) - set(A.less.split(',') + ['swap'] * (not A.mixed) + ['opakill'] * (not A.opa) + ['web'] * A.no_web + (['snapshot'] if A.bucket else ['split', 'brestore'])); R = random.Random(A.seed)
-ANCIENT = any(b'--stage' not in subprocess.check_output([x, 'issuer', 'publish', '--help']) for x in (A.mixed, A.old) if x)  # 3f2bd40, which knows no rollouts
+A = ap.parse_args(); MOCK = os.path.abspath(os.path.dirname(__file__) + '/s3.py'); BIN = os.path.abspath(A.bin); OLD = A.old and os.path.abspath(A.old); FAULTS = set(f'{A.faults},{A.more}'.split(',')) - set(A.less.split(',') + ['opakill'] * (not A.opa) + ['web'] * A.no_web + (['snapshot'] if A.bucket else ['split', 'crossed', 'brestore'])); R = random.Random(A.seed)
 os.makedirs(A.out); os.chdir(A.out); os.mkdir('logs'); os.mkdir('in'); HERE = os.getcwd()
 ENV = {'PATH': os.environ['PATH'], 'RAYON_NUM_THREADS': '2'}; envs = {}; procs = []; now = time.time
 _out, _lock = open('record.jsonl', 'w', buffering=1), threading.Lock()
@@ -65,13 +64,15 @@ def thread(f, *a):
         except Exception: rec('harness', text=traceback.format_exc()); traceback.print_exc()
     t = threading.Thread(target=go, daemon=True); t.start(); return t
 upgraded, running = set(), {}
-behind = {'o0', 'o1'}; SWAPPED = ['c1', 'c2', 't1', 't2', 't5', 'i3']; PANEL = ['pan', 'pun'] * A.panel; POLICIES = ['pol', 'law'] * A.opa; marks = {}
+behind = {'o0', 'o1'}; PANEL = ['pan', 'pun'] * A.panel; POLICIES = ['pol', 'law'] * A.opa; marks = {}
 def program(name): return A.mixed if name in behind or A.old_runner and name.startswith('in/ci') else OLD if OLD and ('A' if name.startswith('in/') or name in ('B', 'maps.key') else name) not in upgraded else BIN
 def cli(*w, kill_after=None, who=None):
     t0 = now(); p = subprocess.Popen([program(w[2]), *map(str, w)], env=dict(ENV, **envs.get(who or w[2], {})), stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True); running[w[2]] = [x for x in running.get(w[2], []) if x.returncode is None] + [p]
     try: o, e = p.communicate(timeout=kill_after or 150)
     except subprocess.TimeoutExpired: p.kill(); o, e = p.communicate(); e += '' if kill_after else ' HUNG'
     return dict(t0=t0, t1=now(), rc=p.returncode, out=o, err=e[-2500:], earlier=p.args[0] != BIN)
+def takes(flag, *command): return flag in subprocess.check_output([program(command[2]), *command[:2], '--help'], text=True)
+def adopt(n): return cli('device', 'adopt', n.name, *['--never-restored'] * takes('--never-restored', 'device', 'adopt', n.name))
 def must(*w):
     r = cli(*w); assert r['rc'] == 0, (w, r); return r
 def parsed(r):
@@ -201,7 +202,7 @@ def by_panel(d, op, c, args, flags, i, kill):
     a, b = r.sample(['alice', 'bob', 'carol'], 2); given_up = []
     def abandon(err):  # only a version that the log lacks, as the message says
         v = re.search(r'--abandon (\d+)', err); log = v and (time.sleep(1) or cli('issuer', 'log', d, '--json'))
-        if v and log['rc'] == 0 and v[1] not in log['out']: rec('abandon', c=c, version=int(v[1])); return ['--abandon', v[1]]
+        if v and log['rc'] == 0 and not any((l.get('class'), l.get('version')) == (c, int(v[1])) for l in map(json.loads, log['out'].splitlines())): rec('abandon', c=c, version=int(v[1])); return ['--abandon', v[1]]
     for _ in 'ab':
         first = subprocess.Popen([BIN, 'approve', file, '--yes', '--key', f'{a}.key', *given_up], env=ENV, stdout=open(file + '.log', 'w'), stderr=subprocess.STDOUT); procs.append(first)
         while first.poll() is None and 'Leave this running' not in open(file + '.log').read(): time.sleep(.03)
@@ -219,8 +220,8 @@ def by_panel(d, op, c, args, flags, i, kill):
     if approved and x > .8: old = r.choice(approved); q = cli('issuer', 'submit', d, old[0], '--json'); rec('resubmit', m=d, c=old[1], version=old[2], got=parsed(q), **q)
     if p['rc'] == 0: approved.append((file, c, json.loads(p['out'])['version']))
     return end(p, 'submit')
-def decide(m, c, op='publish', urgent=False, body=None, target=None, kill=None, dry=False, alone=False, stage=(), date=None, meanwhile=None, undo=()):
-    f, i = FEEDS[c], next(serial); flags = ['--json'] + ['--urgent'] * urgent + ['--dry-run'] * dry + ['--without-store'] * alone + [f'--stage={x}' for x in stage] + [f'--note=n{i}'] * (m != 'CI' or not A.old_runner); facts = {}
+def decide(m, c, op='publish', urgent=False, body=None, target=None, kill=None, dry=False, alone=False, stage=(), date=None, meanwhile=None, undo=(), unheard=False):
+    f, i = FEEDS[c], next(serial); flags = ['--json'] + ['--urgent'] * urgent + ['--dry-run'] * dry + ['--without-store'] * alone + ['--unheard'] * unheard + [f'--stage={x}' for x in stage] + [f'--note=n{i}']; facts = {}
     if undo: flags += ['--undo', ','.join(map(str, undo))]
     if date and offsets.get(m, 0) > 0: date += offsets[m] + 3600 * (offsets[m] > 5)  # an operator reads the date off that machine's clock, which refuses one that it has passed
     if date: flags += ['--not-before', time.strftime('%Y-%m-%dT%H:%M:%SZ', time.gmtime(date))]; dates.append(date)
@@ -238,7 +239,7 @@ def decide(m, c, op='publish', urgent=False, body=None, target=None, kill=None, 
     with using.setdefault(m, Use()): r = by_panel(d, op, c, args, flags, i, kill) if c in PANEL else cli('issuer', op.replace('halt', 'rollback'), d, c, *args, *flags, kill_after=kill)
     r['exit'] = r['rc']; r['rc'] *= r['rc'] != 3  # 3 is signed and saved, so every claim about an acknowledged release holds for it
     named = re.search(r'--undo ([\d,]+)', r['err']); named = named and [int(v) for v in named[1].split(',')]
-    got = parsed(r); rec('decide', undo=undo, named=named, m=m, c=c, op=op, urgent=urgent, dry=dry, alone=alone, target=target, stage=stage, date=date, note=f'n{i}', got=got, **facts, **r)
+    got = parsed(r); rec('decide', undo=undo, unheard=unheard, named=named, m=m, c=c, op=op, urgent=urgent, dry=dry, alone=alone, target=target, stage=stage, date=date, note=f'n{i}', got=got, **facts, **r)
     if got and r['rc'] == 0 and not dry:
         f.staged = 'rollout' in got; last[c] = got
         if f.staged and body: f.pending = body
@@ -246,7 +247,9 @@ def decide(m, c, op='publish', urgent=False, body=None, target=None, kill=None, 
         if not got['retires']: f.versions.append(got['version'])
     if op == 'publish': os.remove(f'in/{i}')
     if m == 'CI': shutil.rmtree(d); shutil.rmtree(d + '.floor', ignore_errors=True)
-    if named and not undo and f.r.random() < .6: decide(m, c, op, urgent=True, target=target, alone=alone, undo=named[f.r.random() < .3:] or named)
+    if named and not undo and f.r.random() < .6: decide(m, c, op, urgent=True, target=target, alone=alone, unheard=unheard, undo=named[f.r.random() < .3:] or named)
+    elif ways := re.findall(r'(?m)^  +driftcast issuer rollback .*', r['err']):
+        insists = '--unheard' in f.r.choice(ways); return decide(m, c, op, urgent=insists, target=target, alone=alone, undo=undo, unheard=insists)
     elif 'with --urgent' in r['err'] and r['rc'] == 1 and not dry and f.r.random() < .5: decide(m, c, urgent=True)  # the operator does as the refusal says
     return r['rc']
 def unstored(m, got, r):  # runbook 9
@@ -321,7 +324,7 @@ def ping(devices, why):  # in a quiet fleet, a small revocation, and when each d
         with contextlib.suppress(OSError), open(f'{n.name}/active/ping', 'rb') as f: return f.read() == body
     if decide('A', 'ping', urgent=True, body=body) != 0: return
     t0 = now(); until(lambda: [arrived.setdefault(n.name, now() - t0) for n in ns if has(n)] and len(arrived) == len(ns), 70)
-    for n in ns: rec('ping', d=n.name, why=why, took=arrived.get(n.name), problems=(slim(shows(n)) or {}).get('problems'))
+    for n in ns: rec('ping', d=n.name, t0=t0, why=why, took=arrived.get(n.name), problems=(slim(shows(n)) or {}).get('problems'))
 def drills():  # after the last round; each is one promise's own story, on the fleet that the faults have left
     def fresh(name, link, **k): n = Node('nd' + name, 'device', [link] * bool(link), **k); upgraded.add(n.name); n.enrol(); n.start(); return n
     def versions(g): return {c: (s['state'], s['version']) for c, s in g.get('classes', {}).items()}
@@ -335,7 +338,7 @@ def drills():  # after the last round; each is one promise's own story, on the f
     def copied(n):
         rec('drill', what='dual', ok=bool(until(lambda: has_ping(n), 20))); n.stop(signal.SIGTERM); n.links = []; seen = [versions(parsed(cli('device', 'status', n.name, '--json')))]
         for x in (n.name, n.name + '.floor'): copy(x, x + '.new'); shutil.rmtree(x); os.rename(x + '.new', x)
-        r = cli('device', 'adopt', n.name); n.start(); rec('drill', what='adopt', rc=r['rc'], before=seen[0], after=versions(shows(n)), files=held(n))
+        r = adopt(n); n.start(); rec('drill', what='adopt', rc=r['rc'], before=seen[0], after=versions(shows(n)), files=held(n))
         g, lines = shows(n), open(f'logs/{n.name}').read(); s = socket.socket(type=socket.SOCK_DGRAM); r = random.Random(1)
         for i in range(20000): s.sendto(r.randbytes(r.choice([8, 90, 300, 1200])), (n.ip, 7500)); i % 100 or time.sleep(.01)
         h = shows(n); rec('drill', what='junk', checks=h['counters']['signature_checks'] - g['counters']['signature_checks'], logged=open(f'logs/{n.name}').read()[len(lines):], heard=sum(t['received_frames'] for t in h['transports']), before=versions(g), after=versions(h))
@@ -550,7 +553,7 @@ def power(n):  # everything on the machine stops at once, and ext4 drops all tha
 def upgrade(names):
     ns = [N[x] for x in names]; t0 = now(); [n.busy.acquire() for n in ns]; users = [using[x] for x in names + ['CI'] * ('A' in names) if x in using]; [u.take() for u in users]
     for n in ns: rec('fault', kind='upgrade', d=n.name, c=None); n.stop(random.choice([signal.SIGTERM, signal.SIGKILL]))
-    upgraded.symmetric_difference_update(names); [u.give() for u in users]  # a second call takes a device back, as its other boot slot would
+    upgraded.update(names); [u.give() for u in users]
     for n in ns: n.start(); rec('healed', kind='upgrade', d=n.name, c=None, t0=t0); n.busy.release()
 def rotate(*more, op='rotate', kill=None):
     with using['A']:
@@ -606,9 +609,9 @@ def forget(kind, r):  # a revocation of `dis` goes out, and then a routine relea
         N['B'].cut(True); outage(['A'], True)
         if decide('A', 'dis', urgent=True, alone=True) == 0: u = last['dis']; time.sleep(2)
     else:  # the other jobs wait, so that only `dis` is forgotten
-        hold.take(); using['A'].take(); image('disk-A.img', 'snapshot.img'); using['A'].give(); a.start()
+        hold.take(); using['A'].take(); image('disk-A.img', 'snapshot.img'); t0 = now(); using['A'].give(); a.start()
         if decide('A', 'dis', urgent=True) == 0: u = last['dis']; time.sleep(4)
-        issuer_log('A'); using['A'].take(); image('snapshot.img', 'disk-A.img'); using['A'].give(); hold.give()
+        issuer_log('A'); using['A'].take(); image('snapshot.img', 'disk-A.img'); rec('set back', t0=t0, loses='A'); using['A'].give(); hold.give()
     if decide(m, 'dis') == 0: v = last['dis']
     if kind == 'split': N['B'].cut(False); N['B'].busy.release(); time.sleep(5); outage(['A'], False)
     else: r.random() < .4 and 'rotate' in FAULTS and rotate(); a.start()
@@ -616,6 +619,15 @@ def forget(kind, r):  # a revocation of `dis` goes out, and then a routine relea
     while u and v and not named and now() < t0 + 70: rc, g = issuer_status('A'); named = rc and any(c['class'] == 'dis' and (c['conflict'] or c['suspected_theft']) for c in (g or {}).get('classes', ())); time.sleep(1)
     if u and v: rec('forgotten', kind=kind, urgent=u, routine=v, t0=t0, named=bool(named))
     decide('A', 'dis', urgent=True)
+def crossed(r):  # runbook 9: A loses the bucket, and B publishes and revokes in `dis`, which A's daemon may overhear. Then A revokes, or halts its rollout
+    if not N['B'].busy.acquire(timeout=10): return
+    halts = r.random() < .3 and decide('A', 'dis', stage=['50%']) == 0; outage(['A'], True); time.sleep(.5)
+    made = [last['dis'] for urgent in (False, True) if decide('B', 'dis', urgent=urgent) == 0]; time.sleep(r.choice([0, 2, 2]))
+    u = decide('A', 'dis', 'halt' if halts else 'publish', urgent=True, alone=True, unheard=halts) == 0 and last['dis']; time.sleep(3); outage(['A'], False); t0 = now()
+    if u and made and made[-1]['urgent']:
+        named = alarm('AB', 'conflict'); back = cli('issuer', 'rollback', 'B', 'dis', made[-1]['version'], '--urgent', '--dry-run', '--unheard', '--undo', u['version'])
+        rec('crossed', first=made[-1], second=u, since=t0, named=named, **back)
+    decide('A', 'dis', urgent=True); N['B'].busy.release()
 def alarm(machines, key):
     t0 = now()
     while now() < t0 + 70:
@@ -645,7 +657,7 @@ def fault(kind, n, r):
     wait = lambda most=8: time.sleep(r.uniform(0, most)); c = r.choice(list(CLASSES))
     rec('fault', kind=kind, d=n.name, c=c); t0 = now()
     if 'trust' in FAULTS and kind in ('kill', 'term', 'reload', 'power', 'nodata', 'floor', 'full') and r.random() < .5:  # the fleet's management hands out the newest trust file
-        with using['A']: shutil.copy('A/trust.json', n.name + '.trust.new'); os.rename(n.name + '.trust.new', n.name + '.trust'); rec('trusted', d=n.name)
+        with using['A'], contextlib.suppress(OSError): shutil.copy('A/trust.json', n.name + '.trust.new'); os.rename(n.name + '.trust.new', n.name + '.trust'); rec('trusted', d=n.name)
     if kind in ('kill', 'ikill', 'term'): n.stop(signal.SIGTERM if kind == 'term' else signal.SIGKILL); wait(r.choice([.1, 8])); n.start()
     elif kind in ('pause', 'ipause'): n.p.send_signal(signal.SIGSTOP); wait(); n.p.send_signal(signal.SIGCONT)
     elif kind in ('cut', 'icut'): n.cut(True); wait(20); n.cut(False)
@@ -663,7 +675,7 @@ def fault(kind, n, r):
     elif kind == 'adopt':  # to another disk, by docs/storage.md
         n.stop(signal.SIGTERM)
         for x in (n.name, n.name + '.floor'): copy(x, x + '.new'); os.rename(x, x + '.old'); os.rename(x + '.new', x); shutil.rmtree(x + '.old')
-        rec('adopt', d=n.name, **cli('device', 'adopt', n.name)); n.start()
+        rec('adopt', d=n.name, **adopt(n)); n.start()
     elif kind == 'nodata': n.stop(signal.SIGKILL); shutil.rmtree(n.name, ignore_errors=True); n.start()
     elif kind == 'clock':
         clock(n.name, r.choice([5, 90, 7200, 172800]) * r.choice([1, -1])); wait(10)
@@ -672,16 +684,16 @@ def fault(kind, n, r):
     elif kind in ('reload', 'ireload'): reload(n, r)
     elif kind == 'rival': rival(r)
     elif kind == 'theft': theft(r)
+    elif kind == 'crossed': crossed(r)
     elif kind == 'opakill': n.opa.kill(); n.opa.wait(); wait(4); opa(n); time.sleep(1)
-    elif kind == 'swap': n.stop(r.choice([signal.SIGTERM, signal.SIGKILL])); behind.symmetric_difference_update([n.name]); n.start()
     elif kind in ('split', 'snapshot'): forget(kind, r)
     elif kind in ('islow', 'ifast'):  # S3 refuses a request that is 15 minutes off
         clock(n.name, r.choice([5, 90, 600] + [7200, 172800] * (not A.bucket or n.name == 'M')) * (1 if kind == 'ifast' else -1)); wait(10)
         if r.random() < .4: n.stop(signal.SIGKILL); n.start(); wait()
         clock(n.name, 0); time.sleep(2)
     elif kind == 'brestore':  # the jobs go on, and the operator follows runbook 10 a moment later
-        everyone = ['A', 'B', 'CI']; outage(everyone, True); time.sleep(1); saved = {k: s3('GET', '/' + k) for k in keys()}; outage(everyone, False); time.sleep(3); wait(10); outage(everyone, True); time.sleep(1)
-        [s3('DELETE', '/' + k) for k in keys() if k not in saved]; [s3('PUT', '/' + k, b) for k, b in saved.items()]; rec('brestored', t0=t0); outage(everyone, False); wait(4)
+        everyone = ['A', 'B', 'CI']; outage(everyone, True); time.sleep(1); saved = {k: s3('GET', '/' + k) for k in keys()}; copied = now(); outage(everyone, False); time.sleep(3); wait(10); outage(everyone, True); time.sleep(1)
+        [s3('DELETE', '/' + k) for k in keys() if k not in saved]; [s3('PUT', '/' + k, b) for k, b in saved.items()]; rec('set back', t0=copied, loses='CI'); outage(everyone, False); wait(4)
         [issuer_status(m) for m in MACHINES]; [decide(r.choice(MACHINES), x, urgent=True) for x in CLASSES if x != 'maps']
     elif kind == 'web':
         if r.random() < .5: nginx.kill(); nginx.wait(); wait(); web()
@@ -730,9 +742,9 @@ def nemesis(r, loading, kinds, nodes, pause):
     kinds = [k for k in kinds if k in FAULTS]
     while loading.is_set() and kinds:
         kind, n = r.choice(kinds), r.choice(nodes)
-        if kind in ('rotate', 'rotkill', 'revoke', 'split', 'snapshot', 'rival', 'theft'): n = N['A']
+        if kind in ('rotate', 'rotkill', 'revoke', 'split', 'crossed', 'snapshot', 'rival', 'theft'): n = N['A']
         if kind == 'brestore': n = argparse.Namespace(name='bucket', busy=threading.Lock())
-        if kind in ('swap', 'opakill'): n = N[r.choice(SWAPPED if kind == 'swap' else OPAS)]
+        if kind == 'opakill': n = N[r.choice(OPAS)]
         if kind == 'reload' and r.random() < .5: n = N[r.choice(['r0', 'r1'])]
         if kind == 'snapshot' and 'A' not in DISKS: continue
         if kind in ('full', 'ifull', 'power', 'ipower'): n = r.choice([x for x in nodes if x.name in DISKS])
@@ -743,7 +755,7 @@ def nemesis(r, loading, kinds, nodes, pause):
         if kind == 'adopt' and n.name in doubted: continue  # `adopt` would make it believe old files
         if kind == 'move' and n.home is None or n.name in ASTRAY and kind in ('floor', 'both', 'wipe'): continue
         if n.busy.acquire(False):
-            try: kind == 'reload' and n.name in behind and ANCIENT or fault(kind, n, r)
+            try: fault(kind, n, r)
             finally: n.busy.release()
         time.sleep(r.uniform(0, pause))
 def lagging(n, want):
@@ -766,7 +778,7 @@ def settle(nodes, want, secs, why):
 
 def main():
     global MACHINES
-    MACHINES = ['A', 'B'] if A.bucket else ['A']; using.update({m: Use() for m in ('A', 'B', 'M', 'CI')}); rec('run', args=vars(A), ancient=ANCIENT)
+    MACHINES = ['A', 'B'] if A.bucket else ['A']; using.update({m: Use() for m in ('A', 'B', 'M', 'CI')}); rec('run', args=vars(A))
     if A.bucket: weed()
     for name in ['g0', 't0', 'c0', 't2'] * bool({'full', 'power'} & FAULTS) + ['A'] * bool({'ifull', 'ipower'} & FAULTS): own_disk(name, 200 if name != 'A' else 500); sh(f'sync -f {DISKS[name]}')
     must('issuer', 'init', 'A', '--stamp-bits', 8, *(['--state', 's3://fleet/i'] if A.bucket else [])); shutil.move(glob.glob('A/keys/root-*')[0], 'root.key'); shutil.copy('A/trust.json', 'first.trust')
@@ -805,14 +817,13 @@ def main():
         if OLD and number == 1: ts += [thread(lambda: (time.sleep(A.load / 4), upgrade(MACHINES)))]
         if OLD and number == 2: ts += [thread(lambda: (time.sleep(A.load / 4), upgrade(['M'])))]
         if OLD and number < 3: ts += [thread(lambda x, w: (time.sleep(w), upgrade([x])), x, R.uniform(0, A.load)) for x in half[number::3]]
-        if OLD and number in (2, 3) and A.downgrade: ts += [thread(lambda x, w: (time.sleep(w), upgrade([x])), x, R.uniform(0, A.load)) for x in half[0::3]]
-        ts += [thread(nemesis, rnd(), loading, 'kill kill kill term pause cut cut move move restore floor wipe damage cache parcel full full power power nodata both clock clock reload reload reload reload opakill swap swap swap adopt'.split(), devices, 2) for _ in range(6)]
+        ts += [thread(nemesis, rnd(), loading, 'kill kill kill term pause cut cut move move restore floor wipe damage cache parcel full full power power nodata both clock clock reload reload reload reload opakill adopt'.split(), devices, 2) for _ in range(6)]
         ts += [thread(nemesis, rnd(), loading, ['web', 'mdelete'], [argparse.Namespace(name='web', busy=threading.Lock())], 15)]
         ts += [thread(nemesis, rnd(), loading, 'ikill ikill ipause icut irestore rotate ifull ifull ifloor revoke rotkill ipower ipower rival rival theft theft ireload ireload snapshot snapshot islow islow islow islow ifast ifast ifast ifast'.split(), issuers, A.calm)]
-        if A.bucket: ts += [thread(nemesis, rnd(), loading, ['outage', 'slow', 'split', 'brestore', 'brestore'], [N['A'], N['B']], A.calm * 1.75)]
+        if A.bucket: ts += [thread(nemesis, rnd(), loading, ['outage', 'slow', 'split', 'crossed', 'brestore', 'brestore'], [N['A'], N['B']], A.calm * 1.75)]
         end = now() + A.load
         while now() < end: time.sleep(3); issuer_status(R.choice(MACHINES)); mistake(R.choice(MACHINES))
-        loading.clear(); [t.join() for t in ts]; [fault('swap', N[x], R) for x in SWAPPED if x in behind]; [fault('ikill', n, R) for n in issuers if {'islow', 'ifast'} & FAULTS]; rec('quiet'); time.sleep(2 + max([0] + [d + 1 - now() for d in dates if d < now() + 60]))
+        loading.clear(); [t.join() for t in ts]; [fault('ikill', n, R) for n in issuers if {'islow', 'ifast'} & FAULTS]; rec('quiet'); time.sleep(2 + max([0] + [d + 1 - now() for d in dates if d < now() + 60]))
         for m in MACHINES * 2 + ['M']:  # the operator publishes again only what `issuer status` names
             _rc, got = issuer_status(m)
             for c in got['classes'] if got else ():
