@@ -1,7 +1,9 @@
 # Old bundles give way
 
+This was the design of 0.2.0. [Real urgent versions](real-urgent-versions.md) replaced it, and that entry says why.
+
 A truck refuses a release whose urgent version is below its own, and hurries one whose urgent version is above its active decision.
-One number does both jobs. `publish/urgency.rs` chooses it for a halt or a rollback by a machine that may lack a decision: one without the
+One number does both jobs. 0.2.0 chooses it for a halt or a rollback by a machine that may lack a decision: one without the
 bucket, one that was restored, or a signer of a delegated class.
 
 | Urgent version | Unheard revocations that stand | Hurried for | Used for |

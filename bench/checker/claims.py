@@ -10,10 +10,11 @@ from typing import Any
 from .air import BUDGET_BYTES, STAMP_BITS
 from .clock import DAY_S
 from .doubts import Doubts
-from .knowledge import FOLLOW_S, Knowledge, is_halt_apart, is_urgent
+from .knowledge import FOLLOW_S, Knowledge, is_urgent
 from .office import (
     IN_DOUBT,
     MAY_LACK,
+    MAY_UNDO,
     MISSED_EPOCH,
     NO_KEY,
     NO_STORE,
@@ -23,7 +24,7 @@ from .office import (
     UNDECIDED,
     UNREVIEWED,
 )
-from .orders import EVERYONE, Orders, includes, is_misfit
+from .orders import EVERYONE, ROLLBACK, Orders, includes, is_misfit
 from .record import AIR, BUCKET, ISSUER, STANDBY, WITNESS, Event, group
 from .signs import RETRY_S, Signs
 
@@ -483,6 +484,11 @@ def is_refused(publish: Event) -> bool:
     return is_misfit(publish) or any(words in publish["error"] for words in (OVERTAKEN, UNREVIEWED, MAY_LACK, IN_DOUBT, NO_KEY))
 
 
+def is_unvouched_halt(publish: Event) -> bool:
+    """Whether it is urgent, and the operator has not allowed it to undo a revocation that its machine has missed."""
+    return publish.get("verb") == ROLLBACK and is_urgent(publish) and "--unheard" not in publish["flags"]
+
+
 def publications_stand(history: History) -> Faults:
     faults = [fault for fault in history.of["fault"] if fault["node"] in ISSUERS]
     # A gate refuses new requests while the last ones pass, and only then is its machine cut off.
@@ -532,11 +538,6 @@ def publications_stand(history: History) -> Faults:
                 if original["t0"] < revoked["t1"] and original["version"] != shown["version"]:
                     yield original | {"node": revoked["node"], "flags": ["--urgent"], "t0": end, "t1": end}
 
-    def halts_apart(shown: Event) -> Iterator[Event]:
-        """An urgent halt without the bucket gives the staged version that it ends as its urgent version."""
-        heirs = {one["version"] for one in history.of["signed"] if (one["cls"], one["urgent"]) == (shown["cls"], shown["version"])}
-        return (one for one in history.knowledge.publishes[shown["cls"]] if is_halt_apart(one) and one["version"] in heirs)
-
     def is_unsent_repeat(shown: Event) -> bool:
         """Whether `revoke` signed this version, and a release that includes it replaced it before it was sent."""
         is_revoked = any(one["epoch"] == shown["version"] >> 40 for one in history.of["keys-revoked"])
@@ -553,7 +554,6 @@ def publications_stand(history: History) -> Faults:
         apart += [
             one for shown in named for one in history.acked if (one["cls"], one["version"]) == (shown["cls"], shown["version"])
         ]
-        apart += [halt for shown in named for halt in halts_apart(shown) if halt["t0"] < publish["t1"]]
         if named and not apart and UNREVIEWED in publish["error"]:
             # A command that was killed after its commit tells nobody its version, and a rebuild may then lose its line.
             apart = [
@@ -577,6 +577,8 @@ def publications_stand(history: History) -> Faults:
             SET_BACK: is_doubted and history.doubts.may_be_set_back(publish),
             MISSED_EPOCH: is_doubted and history.doubts.may_have_missed_epoch(publish),
             UNDECIDED: is_doubted and history.doubts.may_be_undecided(publish),
+            MAY_UNDO: is_unvouched_halt(publish)
+            and ("--without-store" in publish["flags"] or history.doubts.has_had_mishap(publish)),
             IN_DOUBT: "begun_by" in publish,
             NO_STORE: BUCKET in history.knowledge.places(publish)
             and any(one["t0"] - CLOCK_STEP_S < publish["t1"] and publish["t0"] < one["t1"] for one in outages),
@@ -591,6 +593,8 @@ def publications_stand(history: History) -> Faults:
             yield "refused with a sound disk", publish
         if publish["code"] == 0 and publish["replied_sha"] != publish["sha"]:
             yield "the reply has another hash", publish
+        if publish["code"] == 0 and is_unvouched_halt(publish) and "--without-store" in publish["flags"]:
+            yield "an urgent halt without the bucket had no --unheard", publish
 
 
 def jobs_wait_for_review(history: History) -> Faults:

@@ -79,19 +79,17 @@ def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     ]
     rival = at(2, accepted | {"flags": ["--without-store"], "sha": SOMEBODYS, "node": STANDBY})
     yield (claims.conflicts_are_loud, "on a conflict", [*apart, urgent | {"node": ISSUER}, rival, merged])
-    # A halt without the bucket beats a promotion despite an older revocation, and loses to one since the rollout began.
-    top = accepted["version"]
+    # An urgent halt without the bucket needs `--unheard`, and then beats a promotion despite an older revocation.
+    top, flags = accepted["version"], ["--urgent", "--without-store"]
     staging = at(2, accepted | {"node": STANDBY, "flags": [], "verb": "publish", "offers": SOMEBODYS, "sha": "2" * 64, "version": top + 200})
-    halt = at(4, staging | {"flags": ["--urgent", "--without-store"], "verb": "rollback", "offers": None, "version": top + 400})
+    halt = at(4, staging | {"flags": [*flags, "--unheard"], "verb": "rollback", "offers": None, "version": top + 400})
+    yield claims.publications_stand, "no --unheard", [halt | {"flags": flags}]
     revocation = urgent | {"node": ISSUER, "version": top + 100}
     promotion = at(5, staging | {"node": ISSUER, "verb": "promote", "offers": None, "sha": SOMEBODYS, "version": top + 500})
-    unsigned = at(0.2, staging | {"node": ISSUER, "offers": NOBODYS, "code": 1, "error": UNREVIEWED, "version": None})
-    beaten = [revocation, halt, promotion]
-    for story in (beaten, [unsigned, *beaten], [at(3, revocation | {"version": top + 300}), halt]):
-        won = {key: story[-1][key] for key in ("sha", "version")}
-        outage = [cut | {"t0": last + 2.5, "t1": last + 6} for cut in apart]
-        orders = [one | {"begun_by": None} for one in (staging, *story)]
-        yield claims.merges_keep_urgent, "did not know", [*outage, *orders, release | won, at(7, merged | won)]
+    won = {key: promotion[key] for key in ("sha", "version")}
+    outage = [cut | {"t0": last + 2.5, "t1": last + 6} for cut in apart]
+    orders = [one | {"begun_by": None} for one in (staging, revocation, halt, promotion)]
+    yield claims.merges_keep_urgent, "did not know", [*outage, *orders, release | won, at(7, merged | won)]
     yield claims.conflicts_are_loud, "done what it asks", [newest | {"code": 1}]
     yield (claims.conflicts_are_loud, "still in doubt", [newest | {"kind": "prepared", "is_doubted": True}])
     in_conflict = at(3, newest | {"kind": "prepared", "is_doubted": True, "version": accepted["version"], "losers": [1]})

@@ -7,17 +7,12 @@ publication that used the same machine or the same bucket, with no damage to tha
 import math
 from collections import defaultdict
 from collections.abc import Iterator
-from itertools import pairwise, product, starmap
+from itertools import pairwise
 
-from .record import AIR, BUCKET, ISSUER, STAGED_STEP, STANDBY, Event, group
+from .record import AIR, BUCKET, ISSUER, STANDBY, Event, group
 
 # Running programs follow a change of their clock within this time.
 FOLLOW_S = 2.0
-
-
-def is_halt_apart(publish: Event) -> bool:
-    """Such a halt must undo no revocation, so it is only as late as the rollout that it ends."""
-    return publish.get("verb") == "rollback" and is_urgent(publish) and "--without-store" in publish["flags"]
 
 
 def is_urgent(publish: Event) -> bool:
@@ -37,8 +32,6 @@ class Knowledge:
         full = [fault for fault in of["fault"] if fault["name"] == "full_disk" and self.has_bucket]
         self.damage = group(of["damage"] + full, "node")
         self.publishes = group(of["publish"], "cls")
-        self.signed_versions = group(of["signed"], "cls", "version")
-        self.signed_bundles = {(one["cls"], one["sha"]) for one in of["signed"]}
 
     def clock_errors(self, nodes: tuple[str, ...]) -> Iterator[Event]:
         """Each setting of these machines' clocks, from when it was made until it was no longer in use."""
@@ -96,36 +89,16 @@ class Knowledge:
     def are_concurrent(self, one: Event, other: Event) -> bool:
         return not (self.are_in_order(one, other) or self.may_know(one, other) or self.may_know(other, one))
 
-    def origins(self, urgent: Event) -> list[Event]:
-        """The publications from which `urgent` may take its date and version in a conflict: itself, or for a halt without
-        the bucket, each that may have begun the rollout which it ends."""
-        if not is_halt_apart(urgent):
-            return [urgent]
-        since = max((one["t0"] for one in self.forebears(urgent) if one.get("offers")), default=0)
-        stagings = (one for one in self.publishes[urgent["cls"]] if one.get("offers") and since <= one["t1"] and self.may_know(urgent, one))
-        # A command that failed does not say which general bundle it had.
-        alike = [one for one in stagings if one["code"] or urgent["code"] or one["sha"] == urgent["sha"]]
-        # The halt's statement names its rollout. If none was seen, any rollout that was signed may be the one.
-        named = {one["urgent"] - STAGED_STEP for one in self.signed_versions[urgent["cls"], urgent["version"]]}
-        signed = [one for one in alike if not one["code"] or (one["cls"], one["offers"]) in self.signed_bundles]
-        fitting = [one for one in alike if one["version"] in named] or signed
-        return [one | {"version": one["version"] and one["version"] + STAGED_STEP} for one in fitting] or [urgent]
-
-    def may_be_later(self, one: Event, other: Event) -> bool:
-        """By date or by version."""
+    def rivals(self, urgent: Event) -> Iterator[Event]:
+        """The urgent publications that may be concurrent with `urgent`, and may beat it by a later date or version."""
 
         def errors(publish: Event) -> list[int]:
             return [0, *self.errors_during(publish["node"], publish["t0"], publish["t1"])]
 
-        return bool(one["t1"] + max(errors(one)) > other["t0"] + min(errors(other)) or (one["version"] or 0) >= (other["version"] or math.inf))
-
-    def rivals(self, urgent: Event) -> Iterator[Event]:
-        """The urgent publications that may be concurrent with `urgent`, and may beat it by a later date or version."""
+        earliest = urgent["t0"] + min(errors(urgent))
         for other in self.publishes[urgent["cls"]]:
-            is_apart = is_urgent(other) and other is not urgent and not self.are_in_order(other, urgent)
-            # A rollout that knew of `other` is the later, whatever the clocks say.
-            unaware = (one for one in self.origins(urgent) if one is urgent or other not in self.forebears(one))
-            if is_apart and any(starmap(self.may_be_later, product(self.origins(other), unaware))):
+            is_later = other["t1"] + max(errors(other)) > earliest or (other["version"] or 0) >= urgent["version"]
+            if is_later and is_urgent(other) and other is not urgent and not self.are_in_order(other, urgent):
                 yield other
 
     def may_override(self, publish: Event, urgent: Event) -> bool:

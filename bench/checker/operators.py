@@ -9,7 +9,7 @@ from collections.abc import Callable, Sequence
 from datetime import UTC, datetime
 from functools import partial
 
-from .office import MAY_LACK, NO_STORE, ROLLED, UNREVIEWED, Office
+from .office import MAY_LACK, MAY_UNDO, NO_STORE, ROLLED, UNREVIEWED, Office
 from .orders import DEAD_ENDS, EVERYONE, PROMOTE, ROLLBACK, STAGE, is_misfit
 from .record import Event
 
@@ -66,7 +66,11 @@ class Operator:
     def halt(self) -> Event:
         flags = ["--urgent"] * (self.rng.random() < 0.3)
         order = self.order(ROLLBACK, flags)
-        return self.order(ROLLBACK, [*flags, "--without-store"]) if flags and NO_STORE in order["error"] else order
+        for words, flag in ((NO_STORE, "--without-store"), (MAY_UNDO, "--unheard")):
+            if flags and words in order["error"]:
+                flags = [*flags, flag]
+                order = self.order(ROLLBACK, flags)
+        return order
 
     def keep_ordering(self, stop: threading.Event, is_staged: bool, is_scheduled: bool) -> None:
         always: list[Callable[[], Event | None]] = [partial(self.publish, urgent) for urgent in (True, False)]

@@ -1,6 +1,6 @@
 # A delegate's rollback gives way to a thief
 
-Script: `delegates_rollback_gives_way_to_a_thief`. This bug is open. c853730 does not have it.
+Scripts: `delegates_rollback_gives_way_to_a_thief` and `two_delegates_keep_a_thiefs_bundle`. c853730 does not have this bug.
 
 - **Found by** a model that tested the change by which [old bundles give way](../old-bundles-give-way.md).
 - **How it showed.** After the issuer's key was revoked, a delegate's `rollback VERSION --urgent` succeeded, but a truck kept the thief's bundle and showed `disputed`.
@@ -9,5 +9,5 @@ Script: `delegates_rollback_gives_way_to_a_thief`. This bug is open. c853730 doe
   It also [undid the issuer's own unheard revocation](delegates-rollback-takes-the-issuer-for-a-thief.md) while trucks showed `current`, and key holders of 3f2bd40 could not sign such a root. It was undone.
 - **Options that lost.** Doing that after every root would undo an unheard revocation after a plain rotation. A heartbeat could carry the news, but it may come
   after the root, and would let an online key declare a revocation.
-- **Why it is open.** The delegate sees the same after a theft as after a true revocation that it has missed. With two delegates so does the issuer, as `two_delegates_keep_a_thiefs_bundle` shows.
-- **To try next.** The issuer knows more. Its root could have that field only while no delegated class has a revocation of its own that the delegate lacks.
+- **Fix.** The delegate sees the same after a theft as after a true revocation that it has missed, so the program no longer guesses. [An urgent version is a real release's own](../real-urgent-versions.md):
+  the rollback is refused, and with `--unheard` it replaces the thief's bundle.

@@ -186,6 +186,16 @@ pub enum IssuerError {
     )]
     Undoes { class: ClassName, revocations: Vec<Version> },
     #[error(
+        "{class} was not rolled back: {cause}, so the fleet may have a revocation that is unknown here. An urgent \
+         rollback or halt would undo it"
+    )]
+    MayUndo {
+        class: ClassName,
+        cause: &'static str,
+        /// Whether the same decision would be signed if it were not urgent.
+        allows_routine: bool,
+    },
+    #[error(
         "the release built for {0} would change more than was asked, so it was not signed. Publish the class with \
          --urgent, and please report this bug"
     )]

@@ -1,4 +1,4 @@
-"""A class has a delegate. The issuer publishes a revocation, stages a bundle, and halts it with `--urgent`.
+"""A class has a delegate. The issuer, which runs 0.2.0, publishes a revocation, stages a bundle, and halts it with `--urgent`.
 Right: each row of `fleet report` is a version of the log, and nothing is said to leave a
 revocation out. In the control the class has no delegate.
 Usage: SCRIPT DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""
@@ -8,7 +8,9 @@ import shutil
 import time
 
 from rigs.bucket import CONTROL, active, device, done, link, log_of, must, need, publish, rules, start, until
+from rigs.rollbacks import issuers_run_earlier
 
+issuers_run_earlier()
 must("issuer init A --stamp-bits 8")
 key = must("issuer keygen office.key").stdout.strip()
 must(f"issuer rotate A --delegate {key}={'maps' if CONTROL else 'rev'}")

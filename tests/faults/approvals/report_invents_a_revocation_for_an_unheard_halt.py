@@ -5,6 +5,7 @@ Usage: SCRIPT DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test
 import json
 
 from rigs.approvers import attempt, report
+from rigs.rollbacks import go_back
 from rigs.wires import CONTROL, device, done, fleet, issuer, need, publish, run, stop, until
 
 
@@ -25,7 +26,7 @@ daemon = issuer("udp://127.0.0.1:0?peer=127.0.0.1:7100")
 publish("rev", b"deny 1\n", "--urgent"), wait_for_gateway()
 publish("rev", b"deny 1\ndeny 2\n", "--stage 50%"), wait_for_gateway()
 CONTROL or stop(daemon)
-run("issuer rollback iss rev --urgent")
+go_back("issuer rollback iss rev --urgent", unheard=True)
 CONTROL and wait_for_gateway()
 wrong = [(row["version"], row["is_left_out"]) for row in report(7200)["releases"] if row["version"] not in logged() or row["is_left_out"]]
 done(not wrong, f"the rows that were never published or are said to be left out: {wrong}")

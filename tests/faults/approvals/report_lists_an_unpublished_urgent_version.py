@@ -1,10 +1,11 @@
-"""A machine without the bucket rolls a class back urgently, and halts another's rollout urgently after two steps.
+"""A machine of 0.2.0 without the bucket rolls a class back urgently, and halts another's rollout urgently after two steps.
 Right: the report's urgent releases are those two, and it lists no version that was never published. --control has the bucket.
 Usage: SCRIPT DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""
 
 import json
 
 from rigs.bucket import CONTROL, done, init, link, must, need, publish, run, start, until
+from rigs.rollbacks import issuers_run_earlier
 
 
 def rows():
@@ -18,6 +19,7 @@ def heard(line):
     return line["class"], line["version"]
 
 
+issuers_run_earlier()
 door, published = init(), set()
 must("device init gateway --trust trust.json")
 start(f"device run gateway --trust trust.json {link(7402, 7400)} --api 7412")

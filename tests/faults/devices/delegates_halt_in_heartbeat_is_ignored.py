@@ -6,6 +6,7 @@ on the date. `--control` has the issuer publish the class.
 
 import time
 
+from rigs.rollbacks import go_back
 from rigs.rollouts import CONTROL, come_to, done, holds_scheduled, link, must, need, not_before, publish, runs, start, stop, until
 from rigs.schedules import RECEIVE, SEND, Sky, policy, status
 
@@ -24,7 +25,7 @@ date = int(time.time()) + 35
 publish(signer, "policy", "scheduled", not_before(date))
 need(until(lambda: holds_scheduled("t"), 15), "the schedule did not arrive")
 sky.loses = b"policy"
-must(f"issuer rollback {signer} policy --urgent")
+go_back(f"issuer rollback {signer} policy --urgent", unheard=True)
 time.sleep(8)
 stop(daemon)
 restarted = time.time()

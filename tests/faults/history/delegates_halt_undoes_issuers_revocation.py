@@ -7,6 +7,7 @@ general bundle. A pilot that has not heard of the revocation must take the halt.
 
 from rigs.bucket import CONTROL, active, done, must, need, publish
 from rigs.conflicts import carry, delegate
+from rigs.rollbacks import go_back
 
 must("issuer init A --stamp-bits 8"), delegate("D")
 must("device init pilot --trust trust.json --group pilots"), must("device init truck --trust trust.json")
@@ -15,7 +16,7 @@ carry("D", "pilot"), carry("D", "truck")
 publish("A", "general, deny 17", "--urgent"), carry("A", "truck")
 need((active("pilot"), active("truck")) == (b"staged", b"general, deny 17"), "the trucks did not take their bundles")
 
-must("issuer rollback D rev" + " --urgent" * (not CONTROL))
+go_back("issuer rollback D rev" + " --urgent" * (not CONTROL))
 carry("D", "pilot"), carry("D", "truck")
 pilot, truck = active("pilot"), active("truck")
 done((pilot, truck) == (b"general", b"general, deny 17"), f"after the halt, the pilot runs {pilot} and the truck {truck}")

@@ -6,6 +6,7 @@ A truck with the revocation must keep it throughout, and a pilot without it must
 
 from rigs.bucket import CONTROL, active, done, must, publish
 from rigs.conflicts import carry, delegate
+from rigs.rollbacks import go_back
 
 must("issuer init A --stamp-bits 8"), delegate("D")
 must("device init pilot --trust trust.json --group pilots"), must("device init truck --trust trust.json")
@@ -14,13 +15,13 @@ publish("D", "bad"), carry("D", "pilot")
 publish("A", "bad, deny 17", "--urgent"), carry("A", "truck")
 
 
-def go_back(target=""):
-    must(f"issuer rollback D rev {target}" + " --urgent" * (not CONTROL))
+def step(target=""):
+    go_back(f"issuer rollback D rev {target}" + " --urgent" * (not CONTROL))
     carry("D", "pilot"), carry("D", "truck")
     return active("pilot"), active("truck")
 
 
-seen = [go_back(good)]
+seen = [step(good)]
 publish("D", "staged", "--stage group:pilots"), carry("D", "pilot")
-seen += [go_back(), go_back()]
+seen += [step(), step()]
 done(set(seen) == {(b"good", b"bad, deny 17")}, f"after the rollback and each halt, the pilot and the truck run {seen}")

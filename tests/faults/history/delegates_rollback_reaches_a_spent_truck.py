@@ -1,4 +1,5 @@
-"""A truck takes a delegate's bad routine release, and spends its routine budget. The delegate rolls back with `--urgent`.
+"""A truck takes a delegate's bad routine release, and spends its routine budget. The delegate, which runs 0.2.0, rolls back
+with `--urgent`.
 Right: the truck fetches the old bundle at once, although the rollback's urgent version is below the bad release.
 With --control the delegate publishes the old file with `--urgent`."""
 
@@ -7,8 +8,10 @@ import time
 
 from rigs.bucket import CONTROL, active, device, done, must, need, publish, start, until
 from rigs.conflicts import carry, delegate, on_device
+from rigs.rollbacks import issuers_run_earlier
 
 GOOD, BAD = os.urandom(60_000), os.urandom(10_000)
+issuers_run_earlier()
 must("issuer init A --stamp-bits 8"), delegate("D"), must("device init t --trust trust.json"), device("gw", 7000)
 good = publish("D", GOOD, "--urgent")["version"]
 publish("D", BAD), carry("D", "gw")

@@ -6,6 +6,7 @@ import time
 
 from rigs.bucket import CONTROL, active, done, link, must, need, publish, run, start, stop, until
 from rigs.conflicts import carry, delegate, on_device
+from rigs.rollbacks import go_back
 
 must("issuer init A --stamp-bits 8"), delegate("D"), must("device init truck --trust trust.json")
 good = publish("D", "allow 17", "--urgent")["version"]
@@ -21,5 +22,5 @@ need(until(lambda: "epoch 3" in run("issuer status D").stdout, 120), "the delega
 for daemon in daemons:
     stop(daemon)
 time.sleep(2)
-must(f"issuer rollback D rev {good} --urgent"), carry("D", "truck")
+go_back(f"issuer rollback D rev {good} --urgent"), carry("D", "truck")
 done(active("truck") == b"deny 17", f"the truck runs {active('truck')}, and is {on_device('truck').get('state')}")

@@ -9,6 +9,7 @@ import time
 
 from rigs.bucket import CONTROL, active, done, init, join, must, need, publish, run
 from rigs.conflicts import carry
+from rigs.rollbacks import go_back
 
 init()
 door = join("B")
@@ -18,6 +19,6 @@ publish("A", "general"), publish("A", "harmful", "--stage group:pilots"), carry(
 door.cut(), time.sleep(2)
 publish("A", "deny 17", "--urgent"), carry("A", "t"), time.sleep(2)
 need(active("t") == b"deny 17", "the truck did not take the revocation")
-run("issuer rollback B rev --urgent --without-store")
+go_back("issuer rollback B rev --urgent --without-store")
 door.heal(), run("issuer status B"), carry("A", "t")
 done(active("t") == b"deny 17", f"once the bucket is back, the truck runs {active('t')}")

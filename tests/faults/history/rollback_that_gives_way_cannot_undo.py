@@ -1,16 +1,17 @@
 """A delegate, a machine without the bucket and a restored issuer each roll back over two urgent releases of their own.
 
-Each must be refused until it has `--urgent` and `--undo` names the second, and the truck must then go back. `--control` publishes
-the first bundle again instead.
+Each must be refused until it has `--urgent` and `--undo` names the second, and then give a command that takes the truck back.
+`--control` publishes the first bundle again instead.
 """
 
 import shutil
 
-from rigs.bucket import CONTROL, active, done, has_worked, init, must, need, publish, run
+from rigs.bucket import CONTROL, active, done, init, must, need, publish, run
 from rigs.conflicts import carry, delegate
+from rigs.rollbacks import go_back
 
 
-def go_back(at, cls, flags="", trust="trust.json", before=lambda: None):
+def story(at, cls, flags="", trust="trust.json", before=lambda: None):
     truck = f"truck-{at}"
     must(f"device init {truck} --trust {trust}")
     good, _, worse = (publish(at, bundle, "--urgent", cls)["version"] for bundle in ("good", "bad", "worse"))
@@ -18,7 +19,7 @@ def go_back(at, cls, flags="", trust="trust.json", before=lambda: None):
     need(active(truck, cls) == b"worse", "the truck did not take the last release")
     rollback = f"issuer rollback {at} {cls} {good} {flags}"
     is_guarded = all(run(f"{rollback} {less}").returncode == 1 for less in ("", "--urgent"))
-    is_done = publish(at, "good", f"--urgent {flags}", cls) if CONTROL else has_worked(run(f"{rollback} --urgent --undo {worse}"))
+    is_done = publish(at, "good", f"--urgent {flags}", cls) if CONTROL else go_back(f"{rollback} --urgent --undo {worse}", unheard=True)
     carry(at, truck, flags)
     return is_guarded, bool(is_done), active(truck, cls)
 
@@ -29,5 +30,5 @@ def restore():
 
 
 init(), delegate("D"), must("issuer init R --stamp-bits 8")
-seen = [go_back("D", "rev"), go_back("A", "own", "--without-store"), go_back("R", "rev", trust="R/trust.json", before=restore)]
+seen = [story("D", "rev"), story("A", "own", "--without-store"), story("R", "rev", trust="R/trust.json", before=restore)]
 done(set(seen) == {(True, True, b"good")}, f"refused without consent, done with it, and the truck's bundle: {seen}")

@@ -6,6 +6,7 @@ import time
 
 from rigs.bucket import CONTROL, active, done, link, must, need, publish, run, start, stop, until
 from rigs.conflicts import carry, delegate, on_device
+from rigs.rollbacks import go_back
 
 must("issuer init A --stamp-bits 8"), delegate("D"), must("device init truck --trust trust.json")
 good = publish("D", "allow 17", "--urgent")["version"]
@@ -17,9 +18,9 @@ for daemon in daemons:
 publish("A", "allow 17, bad"), time.sleep(2)
 deny = publish("A", "deny 17")["version"]
 publish("A", "allow 17, by mistake")
-publish("A", "deny 17", "--urgent") if CONTROL else must(f"issuer rollback A rev {deny} --urgent")
+publish("A", "deny 17", "--urgent") if CONTROL else go_back(f"issuer rollback A rev {deny} --urgent", unheard=True)
 carry("A", "truck")
 need(active("truck") == b"deny 17", "the truck did not take the revocation")
 time.sleep(6)
-must(f"issuer rollback D rev {good} --urgent"), carry("D", "truck")
+go_back(f"issuer rollback D rev {good} --urgent"), carry("D", "truck")
 done(active("truck") == b"deny 17", f"the truck runs {active('truck')}, and is {on_device('truck').get('state')}")

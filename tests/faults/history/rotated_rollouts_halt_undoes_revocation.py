@@ -7,6 +7,7 @@ import time
 
 from rigs.bucket import CONTROL, active, done, init, join, must, need, publish, run
 from rigs.conflicts import carry
+from rigs.rollbacks import go_back
 
 a, b = init(), join("B")
 must("device init t --trust trust.json"), must("device init pilot --trust trust.json --group pilots")
@@ -17,8 +18,11 @@ if not CONTROL:
     must("issuer rotate A")
 carry("A", "pilot")
 need((active("t"), active("pilot")) == (b"deny 17", b"harmful"), "the trucks did not take their bundles")
-a.cut(), must("issuer rollback A rev --urgent --without-store")
+a.cut(), go_back("issuer rollback A rev --urgent --without-store")
 carry("A", "t", "--without-store"), carry("A", "pilot", "--without-store")
 during = [active("t"), active("pilot")]
 a.heal(), b.heal(), run("issuer status B"), run("issuer status A"), carry("A", "t")
-done(during == [b"deny 17", b"general"] and active("t") == b"deny 17", f"the truck and the pilot run {during}, and the truck then {active('t')}")
+done(
+    during == [b"deny 17", b"general"] and active("t") == b"deny 17",
+    f"the truck and the pilot run {during}, and the truck then {active('t')}",
+)

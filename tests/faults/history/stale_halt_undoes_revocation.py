@@ -6,6 +6,7 @@ A truck with the revocation must keep it, also once the bucket is back. A pilot 
 """
 
 from rigs.bucket import CONTROL, active, done, init, join, must, need, publish, run
+from rigs.rollbacks import go_back
 
 init()
 door = join("B")
@@ -15,7 +16,7 @@ must("issuer export B parcel"), must("device import pilot parcel")
 door.cut()
 publish("A", "deny 17", "--urgent"), must("issuer export A parcel"), must("device import truck parcel")
 need((active("pilot"), active("truck")) == (b"harmful", b"deny 17"), "the trucks did not take their bundles")
-must("issuer rollback B rev --without-store" + " --urgent" * (not CONTROL))
+go_back("issuer rollback B rev --without-store" + " --urgent" * (not CONTROL))
 must("issuer export B parcel --without-store"), run("device import pilot parcel"), run("device import truck parcel")
 during = [active("pilot"), active("truck")]
 door.heal(), run("issuer status B"), run("issuer export A parcel")

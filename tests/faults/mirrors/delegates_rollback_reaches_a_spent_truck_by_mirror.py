@@ -1,5 +1,5 @@
-"""A truck on a static mirror takes a bad routine release of a delegated class, and spends its routine budget. The issuer rolls back with
-`--urgent`. Right: the truck has the old bundle within ten minutes. Its clock runs 40 times as fast.
+"""A truck on a static mirror takes a bad routine release of a delegated class, and spends its routine budget. The issuer, which runs 0.2.0,
+rolls back with `--urgent`. Right: the truck has the old bundle within ten minutes. Its clock runs 40 times as fast.
 `--control` publishes the old file with `--urgent`."""
 
 import json
@@ -7,10 +7,11 @@ import os
 import time
 
 from rigs.mirrors import FAST_CLOCK, LINK, SPEED
+from rigs.rollbacks import issuers_run_earlier
 from rigs.web import web
 from rigs.wires import CONTROL, device, done, fleet, has, issuer, need, publish, run, until
 
-web()
+web(), issuers_run_earlier()
 fleet(), run(f"issuer rotate iss --delegate {run('issuer keygen delegate.key').strip()}=list")
 publish("list", b"good", "--urgent")
 good = json.loads(run("issuer log iss --json").splitlines()[-1])["version"]

@@ -1,7 +1,7 @@
 """A thief of the issuer's key publishes a delegated class urgently, and the issuer revokes the key. The delegate hears of the new
 root, but not of the thief's release, and goes back to its own bundle with `rollback VERSION --urgent`.
 
-The truck must give up the thief's bundle. Instead it keeps that as it would an unheard revocation, and shows `disputed`.
+The truck must give up the thief's bundle, by that command or by the one with `--unheard` that its refusal gives.
 `--control` publishes the file with `--urgent`.
 """
 
@@ -9,6 +9,7 @@ import shutil
 
 from rigs.bucket import CONTROL, active, done, link, must, need, publish, run, start, stop, until
 from rigs.conflicts import carry, delegate
+from rigs.rollbacks import go_back
 
 must("issuer init A --stamp-bits 8"), delegate("D"), must("device init truck --trust trust.json")
 good = publish("D", "good", "--urgent")["version"]
@@ -23,6 +24,6 @@ for daemon in daemons:
 if CONTROL:
     publish("D", "good", "--urgent")
 else:
-    must(f"issuer rollback D rev {good} --urgent")
+    go_back(f"issuer rollback D rev {good} --urgent", unheard=True)
 carry("D", "truck")
 done(active("truck") == b"good", f"the truck runs {active('truck')}")

@@ -188,8 +188,8 @@ pub struct Lineage {
     /// It was signed again only as a shortcut, together with a later decision. Only the statement keeps this.
     #[serde(skip)]
     pub is_superseded: bool,
-    /// The decision was made urgently, but has a low urgent version so that unheard revocations stand. Only the statement
-    /// keeps this.
+    /// The decision was made urgently, but has a low urgent version so that unheard revocations stand. Only 0.2.0 makes
+    /// such a decision, and only the statement keeps this.
     #[serde(skip)]
     pub gives_way: bool,
 }

@@ -338,10 +338,7 @@ impl History {
     /// The [`Lineage::urgent_issued`] of a new decision that includes the `urgent` version.
     pub fn urgent_issued(&self, trusts: Trusts<'_>, urgent: Version, issued: Timestamp) -> Option<Timestamp> {
         let (trusted, implied) = (self.ids(|mark, _| trusts(mark)), issued.min(Timestamp(urgent.counter())));
-        // A halt may give a staged version as its urgent one, and versions may be ahead of the clock.
-        let staged = self.staged_marks().filter(|staged| staged.id().version == urgent);
-        let at_most = staged.map(|staged| staged.issued).fold(implied, Ord::min);
-        let date = self.graph().date_of(urgent, at_most, |id| trusted.contains(id));
+        let date = self.graph().date_of(urgent, implied, |id| trusted.contains(id));
         (urgent != Version::NONE && date != implied).then_some(date)
     }
 

@@ -43,17 +43,6 @@ impl History {
         self.staged.iter().filter(move |(general, _)| is_parent(general))
     }
 
-    /// The version that first staged the bundle which `general` stages, before any widening or signing again. Steps below
-    /// an urgent version that the history has do not count, since a halt must be above that to beat a promotion.
-    pub fn first_staged_version(&self, general: &Mark) -> Option<Version> {
-        let (content, (_, included)) = (self.staged.get(general)?.content, self.succession());
-        let steps = std::iter::successors(Some(general), |step| {
-            let mut before = self.rollouts_before(step).filter(|(it, _)| it.id().version < step.id().version);
-            before.find(|(_, staged)| staged.content == content).map(|(it, _)| it)
-        });
-        steps.filter_map(|step| Some(self.staged_mark(step)?.id().version)).filter(|it| *it > included).min()
-    }
-
     /// The floors that devices may have from one statement.
     pub(super) fn floors(&self, general: &Mark) -> impl Iterator<Item = Mark> + use<> {
         [general.clone()].into_iter().chain(self.staged_mark(general))

@@ -43,8 +43,8 @@ impl History {
         Undone { all, next: next.first().filter(|_| next.len() == 1).map(|id| id.version) }
     }
 
-    /// The version by which the log knows an `urgent` one. A halt or a rollback that gives way to unheard revocations has
-    /// made its own up, so it is the first decision to include that, and none is missing before it.
+    /// The version by which the log knows an `urgent` one. A halt or a rollback of 0.2.0 may have an urgent version that
+    /// no release has. It is then the first decision to include that version, with none missing before it.
     pub fn logged_as(&self, urgent: Version) -> Version {
         let known = self.ids(|_, _| true);
         let first = self.marks.keys().filter(|mark| mark.urgent() == urgent).min_by_key(|mark| mark.id());

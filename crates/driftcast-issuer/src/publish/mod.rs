@@ -9,7 +9,6 @@ pub(crate) mod permit;
 pub(crate) mod rollout;
 mod routine;
 pub(crate) mod schedule;
-mod urgency;
 
 use driftcast_format::statement::{Audience, Lineage, PublicKey, Release, RolloutTerms, Trust};
 use driftcast_format::{Bytes, ClassName, MAX_BUNDLE_BYTES, MAX_CLASSES, Timestamp, Version, sha256};
@@ -252,7 +251,7 @@ pub(crate) fn decide(
         attester.sign(state, &ledger.trust, &key, 1)?;
         let entry = Entry::new(&publication.release, files.clone());
         state.classes.entry(class.clone()).or_default().add(entry, Source::Log);
-        state.restores.note_publication(&publication.release);
+        state.restores.note_publication(class);
         if let Some((old, _)) = ledger.offered(class).filter(|_| decision.content.is_step()) {
             state.restores.carry_set_back(&old.mark, &publication.release);
         }
@@ -461,7 +460,7 @@ fn basis(
     let is_certain = is_new || (own.is_some_and(is_last) && !restores.may_lack_release(class));
     // A delegate that takes a class over may know nothing of the urgent version that devices may be keeping.
     let is_handed_over = history.last_logged().is_none() && ledger::is_delegated(ledger.trust.root(), class);
-    let (mut lineage, _) = history.succession();
+    let (mut lineage, included) = history.succession();
     let sight = match (restores.may_lack_release(class) || is_handed_over, restores.is_unheard()) {
         (true, _) => Sight::Blind,
         (false, true) => Sight::Unheard,
@@ -474,8 +473,8 @@ fn basis(
         [lineage.awareness, lineage.decisions_heard] =
             [Subject::Revocations, Subject::Decisions].map(|it| Some(awareness::of_next(ledger, class, key, it)));
     }
-    let (urgent, urgent_issued) = urgency::of(machine, ledger, class, key, decision, version, now);
-    (lineage.urgent_issued, lineage.gives_way) = (urgent_issued, is_urgent && urgent != version);
+    let urgent = if is_urgent { version } else { included.min(version) };
+    lineage.urgent_issued = history.urgent_issued(&ledger.trusts(class), urgent, now).filter(|_| urgent != version);
     // Only the issuer overrules a revoked key by a routine release.
     let revoked_before = match is_urgent {
         _ if routine::is_delegates(&ledger.trust, key) => None,

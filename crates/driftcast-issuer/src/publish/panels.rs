@@ -118,7 +118,7 @@ pub(crate) fn submit(machine: &Machine, approved: Approved<'_>) -> Result<Public
         attester.add_release(state, &ledger.trust, kind, publication.record.clone(), release);
         attester.sign(state, &ledger.trust, &signing::attesting_key(machine, ledger.trust.root())?, 1)?;
         state.classes.entry(class.clone()).or_default().add(Entry::new(release, files), Source::Log);
-        state.restores.note_publication(release);
+        state.restores.note_publication(class);
         Ok(publication.clone())
     })?;
     Ok(super::tidied(machine, publication, true))

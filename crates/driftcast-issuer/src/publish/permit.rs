@@ -4,10 +4,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use driftcast_format::statement::{Release, ReleaseBody};
-use driftcast_format::{Timestamp, Version};
+use driftcast_format::{ClassName, Timestamp, Version};
 
 use super::rollout::RolloutRefusal;
-use super::{Content, Decision, refused, schedule};
+use super::{Content, Decision, admit, refused, routine, schedule};
 use crate::history::{History, Mark, Undone};
 use crate::replica::ledger::Ledger;
 use crate::replica::line::Record;
@@ -20,6 +20,8 @@ use crate::{IssuerError, Result};
 pub struct Consent {
     /// The revocations that an urgent rollback may undo.
     pub undo: Vec<Version>,
+    /// Whether an urgent rollback or halt may also undo a revocation that this machine has not heard of.
+    pub unheard: bool,
     /// Whether every machine of the shared store can read a rollout, whatever the log suggests.
     pub all_upgraded: bool,
 }
@@ -94,8 +96,9 @@ fn spares_unheard(ledger: &Ledger, body: &ReleaseBody) -> bool {
 
 fn check_content(machine: &Machine, ledger: &Ledger, decision: &Decision, body: &ReleaseBody) -> Result<()> {
     let refusal = match &decision.content {
-        Content::Earlier(version) => return check_rollback(machine, ledger, *version, decision.urgent, body),
-        Content::Named(name) => return check_rollback(machine, ledger, name.version(), decision.urgent, body),
+        Content::Earlier(version) => return check_rollback(machine, ledger, *version, decision, body),
+        Content::Named(name) => return check_rollback(machine, ledger, name.version(), decision, body),
+        Content::General => return check_unheard(machine, ledger, &body.class, decision, false),
         Content::Bundle(_) | Content::Staged(..) if halts_unasked(ledger, body) => Some(RolloutRefusal::WouldHalt),
         Content::Staged(..) if body.rollout.is_some() => {
             earlier_writer(machine, ledger)?.map(RolloutRefusal::EarlierProgram)
@@ -103,7 +106,6 @@ fn check_content(machine: &Machine, ledger: &Ledger, decision: &Decision, body: 
         Content::Bundle(_)
         | Content::Staged(..)
         | Content::Promotion(_)
-        | Content::General
         | Content::Nothing
         | Content::EmptyForOpa(_) => None,
     };
@@ -111,12 +113,11 @@ fn check_content(machine: &Machine, ledger: &Ledger, decision: &Decision, body: 
 }
 
 /// An urgent rollback is how the release after its target is undone. Any other revocation must be named.
-/// `is_urgent` is the operator's word, which the body of a rollback that gives way does not show.
 fn check_rollback(
     machine: &Machine,
     ledger: &Ledger,
     target: Version,
-    is_urgent: bool,
+    decision: &Decision,
     body: &ReleaseBody,
 ) -> Result<()> {
     let class = &body.class;
@@ -130,11 +131,39 @@ fn check_rollback(
     let logged = undone_in_log(&ledger.state.log.read(&machine.stores)?, history, target, body);
     let all = BTreeSet::from_iter(all.into_iter().map(|urgent| history.logged_as(urgent)).chain(logged.all));
     let next = next.or(logged.next);
-    let is_allowed = |urgent: &Version| is_urgent && (next == Some(*urgent) || machine.consent.undo.contains(urgent));
+    let is_allowed =
+        |urgent: &Version| decision.urgent && (next == Some(*urgent) || machine.consent.undo.contains(urgent));
     if all.iter().all(is_allowed) {
-        return Ok(());
+        return check_unheard(machine, ledger, class, decision, !all.is_empty());
     }
     Err(IssuerError::Undoes { class: class.clone(), revocations: all.into_iter().collect() })
+}
+
+/// An urgent release replaces every earlier revocation on a device. An operator vouches for a file against all of them, but
+/// a rollback or a halt only names an old bundle. So that is refused wherever the fleet may know more than this machine.
+fn check_unheard(
+    machine: &Machine,
+    ledger: &Ledger,
+    class: &ClassName,
+    decision: &Decision,
+    undoes_known: bool,
+) -> Result<()> {
+    // Approvers vouch for the bundle that they are shown.
+    let is_vouched_for = machine.consent.unheard || ledger.trust.root().panel_of(class).is_some();
+    let latest = ledger.winner(class).or(ledger.own(class).map(|(_, own)| own));
+    if !decision.urgent || is_vouched_for || !latest.is_some_and(|latest| machine.may_lack_successor(ledger, latest)) {
+        return Ok(());
+    }
+    let cause = if machine.stores.is_cut_off {
+        "this machine is without the bucket"
+    } else if ledger.state.restores.may_lack_release(class) {
+        "this issuer was rebuilt, restored or copied"
+    } else {
+        "another signer may have published it"
+    };
+    let key = admit(machine, ledger, class)?;
+    let allows_routine = !undoes_known && routine::check(machine, ledger, class, key, &decision.content).is_ok();
+    Err(IssuerError::MayUndo { class: class.clone(), cause, allows_routine })
 }
 
 /// What only the `log` shows a rollback to undo. Old marks are dropped, and format 2 kept one of a class, with no lineage.

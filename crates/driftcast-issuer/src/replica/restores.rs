@@ -102,9 +102,8 @@ impl Restores {
         self.rotated.clone_from(&self.found);
     }
 
-    /// A halt or a rollback that gives way to a forgotten revocation does not answer for it.
-    pub fn note_publication(&mut self, ReleaseBody { class, version, urgent, .. }: &ReleaseBody) {
-        if self.may_lack_release(class) && urgent == version {
+    pub fn note_publication(&mut self, class: &ClassName) {
+        if self.may_lack_release(class) {
             self.published.insert(class.clone(), self.found.clone());
         }
     }

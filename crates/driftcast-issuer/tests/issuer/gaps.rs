@@ -21,9 +21,9 @@ fn a_rollback_after_a_lost_floor_is_a_patch_and_misleads_no_device_that_has_a_fo
     let decision = Decision { content: Content::Earlier(good.version), urgent: true, now: rig.tick() };
     let start = rig.issuer.begin(&class("list")).unwrap();
     assert!(start.is_blind());
-    let rollback = rig.issuer.decide(start, &decision, &|_| ()).unwrap();
+    let rollback = rig.undoing_unheard().decide(start, &decision, &|_| ()).unwrap();
     assert!(rollback.record.patch_bytes.is_some_and(|bytes| bytes < 300), "{:?}", rollback.record);
-    assert!(rig.issuer.begin(&class("list")).unwrap().is_blind(), "a forgotten revocation may still stand");
+    assert!(!rig.issuer.begin(&class("list")).unwrap().is_blind(), "it replaces whatever was forgotten");
 
     for bundle in [&lists[0], &lists[3]] {
         let release = if bundle == &lists[0] { rollback.release.clone() } else { rig.publish_urgent("list", bundle) };

@@ -216,7 +216,8 @@ fn a_rollback_in_an_outage_says_if_only_the_bucket_has_its_bundle() {
     let [first, _] = [1, 2].map(|seed| runner.publish("list", &noise(seed, 1000)).version);
     let decision = Decision { content: Content::Earlier(first), urgent: true, now: rig.tick() };
     let roll_back = |issuer: &Issuer| issuer.decide(issuer.begin(&class("list"))?, &decision, &|_| ());
-    let is_told = || roll_back(&rig.issuer.without_store()).unwrap_err().to_string().contains("without the bucket");
+    let is_told =
+        || roll_back(&rig.undoing_unheard().without_store()).unwrap_err().to_string().contains("without the bucket");
     rig.issuer.history().unwrap();
     assert!(is_told(), "it lacks the list of versions");
     rig.issuer.mend().unwrap();

@@ -4,7 +4,7 @@ use crate::evidence::delegating;
 use crate::support::{Rig, class, revocation, versions};
 use driftcast_core::statement::Release;
 use driftcast_core::{Bytes, Version};
-use driftcast_issuer::{Change, Content, Decision, IssuerError};
+use driftcast_issuer::{Change, Content, Decision, Issuer, IssuerError};
 use driftcast_store::FakeDisk;
 
 /// The revocations for which a rollback is refused. A dry run must agree.
@@ -22,14 +22,21 @@ fn refused_for(rig: &Rig, target: Version, urgent: bool, undo: &[Version]) -> Ve
     decided
 }
 
-/// Whether a device that has `active` fetches `back` as urgent traffic, and beams take it for a new revocation.
+/// Whether every device that has `active` fetches `back` as urgent traffic, and beams take it for a new revocation.
 fn is_hurried(back: &Release, active: &Release) -> bool {
-    back.urgent > active.urgent && back.urgent_at() == Some(back.issued)
+    back.urgent == back.version && back.urgent > active.version && back.urgent_at() == Some(back.issued)
 }
 
-fn roll_back(rig: &Rig, target: &Release) -> Release {
-    let decision = Decision { content: Content::Earlier(target.version), urgent: true, now: rig.tick() };
-    rig.issuer.decide(rig.issuer.begin(&class("list")).unwrap(), &decision, &|_| ()).unwrap().release
+fn roll_back(issuer: &Issuer, rig: &Rig, target: &Release, urgent: bool) -> Result<Release, IssuerError> {
+    let decision = Decision { content: Content::Earlier(target.version), urgent, now: rig.tick() };
+    Ok(issuer.decide(issuer.begin(&class("list"))?, &decision, &|_| ())?.release)
+}
+
+/// The routine rollback that the refusal of an urgent one offers.
+fn offered_instead(issuer: &Issuer, rig: &Rig, target: &Release) -> Release {
+    let refusal = roll_back(issuer, rig, target, true);
+    assert!(matches!(refusal, Err(IssuerError::MayUndo { allows_routine: true, .. })), "{refusal:?}");
+    roll_back(issuer, rig, target, false).unwrap()
 }
 
 #[test]
@@ -68,78 +75,94 @@ fn the_last_revocation_stays_within_reach_after_the_history_has_dropped_it() {
 }
 
 #[test]
-fn a_rollback_in_an_outage_is_urgent_to_devices_but_loses_to_an_unheard_revocation_with_a_slow_clock() {
+fn a_rollback_in_an_outage_is_routine_and_loses_to_an_unheard_revocation_with_a_slow_clock() {
     let ([first, second], [good, bad, deny]) = (Rig::new(1).share(&FakeDisk::new(2)), versions());
     let (good, bad) = (second.publish("list", &good), second.publish("list", &bad));
     first.clock.set(good.issued);
-    let (revocation, alone) = (first.publish_urgent("list", &deny), second.issuer.without_store());
-    let decision = Decision { content: Content::Earlier(good.version), urgent: true, now: first.tick() };
-    let back = alone.decide(alone.begin(&class("list")).unwrap(), &decision, &|_| ()).unwrap().release;
-    assert!(back.may_follow(&bad) && is_hurried(&back, &bad) && !back.may_follow(&revocation));
+    let revocation = first.publish_urgent("list", &deny);
+    let back = offered_instead(&second.issuer.without_store(), &first, &good);
+    assert!(back.may_follow(&bad) && back.urgent == bad.urgent && !back.may_follow(&revocation));
     second.issuer.finish().unwrap();
     let (sent, bundle) = first.exported("list").unwrap();
     assert!(bundle == deny && sent.may_follow(&back));
 }
 
 #[test]
-fn a_rollback_from_an_outage_is_named_by_its_line_in_the_log() {
+fn a_rollback_in_an_outage_that_may_undo_the_unheard_is_as_urgent_as_a_file() {
     let ([rig, _], [good, bad]) = (Rig::new(1).share(&FakeDisk::new(2)), versions());
-    let ([good, bad], alone) = ([good, bad].map(|it| rig.publish("list", &it).version), rig.issuer.without_store());
-    let decision = Decision { content: Content::Earlier(good), urgent: true, now: rig.tick() };
-    let back = alone.decide(alone.begin(&class("list")).unwrap(), &decision, &|_| ()).unwrap().release;
+    let [good, bad] = [good, bad].map(|it| rig.publish("list", &it));
+    let back = roll_back(&rig.undoing_unheard().without_store(), &rig, &good, true).unwrap();
+    assert!(back.may_follow(&bad) && back.urgent > bad.version && is_hurried(&back, &bad));
     rig.issuer.finish().unwrap();
-    assert_eq!(refused_for(&rig, bad, false, &[]), [back.version]);
-    assert_eq!(refused_for(&rig, bad, true, &[]), []);
+    assert_eq!(refused_for(&rig, bad.version, false, &[]), [back.version]);
+    assert_eq!(refused_for(&rig, bad.version, true, &[]), []);
 }
 
 #[test]
 fn a_rollback_in_an_outage_undoes_the_urgent_release_straight_after_its_target() {
     let ([rig, _], [good, bad]) = (Rig::new(1).share(&FakeDisk::new(2)), versions());
     let (good, bad, alone) = (rig.publish("list", &good), rig.publish_urgent("list", &bad), rig.issuer.without_store());
-    let roll_back = |urgent| {
-        let decision = Decision { content: Content::Earlier(good.version), urgent, now: rig.tick() };
-        alone.decide(alone.begin(&class("list")).unwrap(), &decision, &|_| ())
-    };
-    assert!(matches!(roll_back(false), Err(IssuerError::Undoes { .. })));
-    let back = roll_back(true).unwrap().release;
+    assert!(matches!(roll_back(&alone, &rig, &good, false), Err(IssuerError::Undoes { .. })));
+    assert!(matches!(roll_back(&alone, &rig, &good, true), Err(IssuerError::MayUndo { allows_routine: false, .. })));
+    let back = roll_back(&rig.undoing_unheard().without_store(), &rig, &good, true).unwrap();
     assert!(back.sha256 == good.sha256 && back.may_follow(&bad) && back.urgent > bad.version);
 }
 
 #[test]
-fn a_delegates_rollback_gives_way_to_an_older_revocation_and_is_named_by_its_line_each_time() {
+fn leave_to_undo_the_unheard_is_no_leave_to_undo_a_known_revocation() {
+    let ((_, [delegate]), [good, bad, deny]) = (delegating(), versions());
+    let [good, _, _] = [good, bad, deny].map(|it| delegate.publish_urgent("list", &it));
+    assert!(matches!(roll_back(&delegate.undoing_unheard(), &delegate, &good, true), Err(IssuerError::Undoes { .. })));
+}
+
+#[test]
+fn a_restored_issuer_is_offered_no_routine_rollback_even_after_a_rotation() {
+    let (rig, [good, bad]) = (Rig::new(1), versions());
+    rig.rotate(&Change::default());
+    let [good, _] = [good, bad].map(|it| rig.publish("list", &it));
+    rig.disk.remove_tree(&rig.paths.floor);
+    for _ in 0..2 {
+        let refusal = roll_back(&rig.issuer, &rig, &good, true);
+        assert!(matches!(refusal, Err(IssuerError::MayUndo { allows_routine: false, .. })), "{refusal:?}");
+        rig.rotate(&Change { unheard: true, ..Change::default() });
+    }
+}
+
+#[test]
+fn a_delegates_rollback_replaces_an_older_unheard_revocation_only_with_leave() {
     let ((rig, [delegate]), [good, bad, deny]) = (delegating(), versions());
     let good = delegate.publish_urgent("list", &good);
     rig.clock.set(delegate.tick());
     let revocation = rig.publish_urgent("list", &deny);
     delegate.clock.set(rig.tick());
     let bad = delegate.publish("list", &bad);
-    let (mut active, mut backs) = (bad.clone(), Vec::new());
-    for _ in 0..2 {
-        let back = roll_back(&delegate, &good);
-        assert!(back.may_follow(&active) && is_hurried(&back, &active) && !back.may_follow(&revocation));
-        backs.push(back.version);
-        assert_eq!(refused_for(&delegate, bad.version, false, &[]), backs);
-        active = delegate.publish("list", &Bytes::from("worse"));
-        assert!(active.urgent_at() < Some(back.issued));
-    }
+    let back = offered_instead(&delegate.issuer, &delegate, &good);
+    assert!(back.may_follow(&bad) && !back.may_follow(&revocation));
+
+    let worse = delegate.publish("list", &Bytes::from("worse"));
+    let back = roll_back(&delegate.undoing_unheard(), &delegate, &good, true).unwrap();
+    assert!(back.may_follow(&worse) && is_hurried(&back, &worse) && back.may_follow(&revocation));
+    assert_eq!(refused_for(&delegate, bad.version, false, &[]), [back.version]);
 }
 
 #[test]
-fn a_delegates_rollback_replaces_no_unheard_urgent_release_whatever_roots_have_followed_it() {
-    fn replaces<const DELEGATES: usize>(change: &Change) -> bool {
+fn whatever_roots_have_followed_an_unheard_urgent_release_a_delegates_rollback_replaces_it_only_with_leave() {
+    fn check<const DELEGATES: usize>(change: &Change) {
         let ((rig, delegates), [good, unheard, later]) = (delegating::<DELEGATES>(), versions());
-        let good = delegates[0].publish_urgent("list", &good);
-        rig.clock.set(delegates[0].tick());
+        let (delegate, good) = (&delegates[0], delegates[0].publish_urgent("list", &good));
+        rig.clock.set(delegate.tick());
         let unheard = rig.stolen().publish_urgent("list", &unheard);
         rig.rotate(change);
         rig.rotate(&Change::default());
         let later = rig.publish_urgent("list", &later);
-        delegates[0].issuer.adopt(&rig.trust(), &[], None).unwrap();
-        delegates[0].clock.set(rig.tick());
-        let back = roll_back(&delegates[0], &good);
-        assert!(!back.may_follow(&later));
-        back.may_follow(&unheard)
+        delegate.issuer.adopt(&rig.trust(), &[], None).unwrap();
+        delegate.clock.set(rig.tick());
+        let back = offered_instead(&delegate.issuer, delegate, &good);
+        assert!(!back.may_follow(&later) && !back.may_follow(&unheard));
+        assert!(roll_back(&delegate.undoing_unheard(), delegate, &good, true).unwrap().may_follow(&unheard));
     }
-    assert!(!replaces::<1>(&revocation()));
-    assert!(!replaces::<1>(&Change::default()) && !replaces::<2>(&revocation()));
+    for change in [revocation(), Change::default()] {
+        check::<1>(&change);
+        check::<2>(&change);
+    }
 }

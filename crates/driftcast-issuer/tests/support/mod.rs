@@ -42,6 +42,11 @@ impl Rig {
         self.issuer.clone().with_consent(Consent { undo: Vec::from_iter(versions), ..Consent::default() })
     }
 
+    /// The issuer, for an urgent rollback or halt that may undo a revocation which it has not heard of.
+    pub fn undoing_unheard(&self) -> Issuer {
+        self.issuer.clone().with_consent(Consent { unheard: true, ..Consent::default() })
+    }
+
     pub fn new(seed: u64) -> Self {
         Self::with(seed, &quick())
     }

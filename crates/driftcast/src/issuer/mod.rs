@@ -14,6 +14,7 @@ mod schedule;
 mod status;
 mod troubles;
 mod watchdog;
+mod ways_back;
 
 use std::io::{Write, stdout};
 use std::os::unix::fs::MetadataExt;

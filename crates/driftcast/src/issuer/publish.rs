@@ -17,7 +17,7 @@ use driftcast_store::RealDisk;
 
 use super::approvers::ProposalFile;
 use super::rollout::{self, StageArgs, TermsArgs};
-use super::{NoteArgs, Reach, departure, list, now, print_done, run, status};
+use super::{NoteArgs, Reach, departure, list, now, print_done, run, status, ways_back};
 use crate::files;
 use crate::process::BEGAN;
 
@@ -56,8 +56,9 @@ struct DecisionArgs {
     #[arg(long, value_name = "FILE", requires = "propose")]
     next_root: Option<PathBuf>,
 
-    /// If this issuer was restored, make the release urgent, so that it also replaces an urgent one that was forgotten
-    #[arg(long, conflicts_with = "dry_run")]
+    /// Let an urgent rollback or halt replace a revocation that this machine has not heard of, as an urgent file does. If
+    /// this issuer was restored, it also makes any release urgent
+    #[arg(long)]
     unheard: bool,
 
     /// Print JSON, for programs
@@ -81,12 +82,12 @@ impl DecisionArgs {
         // The time spent is read first, so that a pause between the two readings cannot date it before the command.
         let spent = BEGAN.elapsed();
         let now = Timestamp(now().0.saturating_sub(spent.as_millis() as u64 / 10));
-        let start = (!self.dry_run).then(|| issuer.begin_at(&self.class, *BEGAN)).transpose()?;
+        let start = (!self.dry_run || self.unheard).then(|| issuer.begin_at(&self.class, *BEGAN)).transpose()?;
         anyhow::ensure!(
             !self.unheard || !start.as_ref().is_some_and(Start::may_have_leapt),
             "this issuer was restored from a backup that an earlier program wrote. If that program was later given \
              --unheard, it signed a century ahead, and devices would ignore this release. Run `driftcast issuer \
-             rotate` first, or if it never was, pass --urgent in place of --unheard"
+             rotate` first, or if it never was, publish a file with --urgent in place of --unheard"
         );
         let content = content()?;
         if matches!(content, Content::Staged(..)) {
@@ -118,7 +119,9 @@ impl DecisionArgs {
             print_done(&format!("the proposal is in {file}"), &format!("{proposed}\n{next}"))?;
             return Ok(None);
         }
-        let Some(start) = start else { return Ok(Some(issuer.rehearse(&self.class, &decision, &progress)?)) };
+        let Some(start) = start.filter(|_| !self.dry_run) else {
+            return Ok(Some(issuer.rehearse(&self.class, &decision, &progress)?));
+        };
         let publication = issuer.decide(start, &decision, &progress)?;
         self.was_unchanged.set(!publication.is_new);
         Ok(Some(announce(issuer, publication)))
@@ -192,8 +195,11 @@ pub struct RollbackArgs {
 
 impl RollbackArgs {
     pub fn run(self) -> Result<()> {
-        let consent = Consent { undo: self.undo.into_iter().map(Version).collect(), ..Consent::default() };
-        self.decision.run_with(consent, self.version.map_or(Content::General, Content::Named))
+        let undo = self.undo.into_iter().map(Version).collect();
+        let consent = Consent { undo, unheard: self.decision.unheard, ..Consent::default() };
+        self.decision
+            .run_with(consent, self.version.map_or(Content::General, Content::Named))
+            .map_err(ways_back::explain)
     }
 }
 

@@ -4,6 +4,7 @@
 mod rollouts;
 mod world;
 
+use driftcast_format::Version;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use self::rollouts::Act;
@@ -77,7 +78,12 @@ fn broken_promise(world: &World) -> Option<&'static str> {
         settled.calm();
     }
     let (last, _, still_has_alarm) = settled.verdict(&settled.bucket);
+    let is_real = |urgent| urgent == Version::NONE || calm.truths.iter().any(|it| it.is_urgent && it.version == urgent);
     let promises = [
+        (
+            "an urgent version is an urgent decision's own",
+            merged.history.marks.keys().all(|it| is_real(it.rank.urgent)),
+        ),
         ("a publication replaces only what its operator could have seen", !world.has_replaced_unseen),
         ("an urgent publication that was refused works when it is run again", !world.has_refused_twice),
         ("a routine publication replaces no revocation that nobody has looked at", !world.has_replaced_unreviewed),

@@ -10,7 +10,8 @@ fn a_halt_from_an_outage_beats_a_later_promotion_and_reaches_every_device() {
         promote(&rig, "100%").unwrap();
         let rollout = stage(&rig, &staged, "5%", None).unwrap().release;
         let [first, second] = shared(rig);
-        let halted = second.issuer.without_store().halt(&class("list"), urgent, first.tick()).unwrap().release;
+        let halted =
+            second.undoing_unheard().without_store().halt(&class("list"), urgent, first.tick()).unwrap().release;
         let [wider, widest] = ["10%", audience].map(|audience| promote(&first, audience).unwrap().release);
         assert!(!urgent || !widest.may_follow(&halted));
         second.issuer.finish().unwrap();
@@ -40,7 +41,7 @@ fn a_halt_that_reuses_the_version_of_a_forgotten_widening_is_signed_again_above_
     rig.clock.set(START);
     let restored = rig.stolen();
     let wider = promote(&rig, "50%").unwrap().release;
-    let halted = restored.issuer.halt(&class("list"), true, restored.tick()).unwrap().release;
+    let halted = restored.undoing_unheard().halt(&class("list"), true, restored.tick()).unwrap().release;
     assert_eq!(halted.place().id(), wider.place().id());
     restored.hear(&wider);
     assert!(clears(&sent_plainly(&restored, &general), &wider));

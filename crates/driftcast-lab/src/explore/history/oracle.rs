@@ -65,6 +65,14 @@ pub(super) fn require(holds: bool, kind: &str, detail: impl FnOnce() -> String) 
 
 impl Oracle {
     pub fn publish(&mut self, release: Release, bundle: Bytes, at_ms: i64, known: &Known) -> Result<usize> {
+        let is_real = [Version::NONE, release.version].contains(&release.urgent)
+            || self.is_urgent(&release.class, release.urgent);
+        require(is_real, "urgent", || {
+            format!(
+                "{} {} has the urgent version {}, which no urgent release has",
+                release.class, release.version, release.urgent
+            )
+        })?;
         // It can name only what it has seen, as in a trust file that outlived its records.
         let is_named = |earlier: &Release| {
             let mut named = release.lineage.replaces.iter().flatten();
@@ -112,9 +120,9 @@ impl Oracle {
         self.publications.iter().map(|publication| &publication.release).chain(&self.signed)
     }
 
-    /// Whether a publication of the class has made this version urgent.
+    /// Whether the class has an urgent publication with this version.
     pub fn is_urgent(&self, class: &ClassName, version: Version) -> bool {
-        self.publications.iter().any(|it| it.release.class == *class && it.release.urgent == version)
+        self.publications.iter().any(|it| it.is_urgent() && (&it.release.class, it.release.version) == (class, version))
     }
 
     /// Whether this version was signed, and an issuer with these records did not publish it.

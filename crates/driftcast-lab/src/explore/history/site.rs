@@ -8,7 +8,8 @@ use driftcast_core::statement::{Audience, Release, TrustFile};
 use driftcast_core::{Bytes, ClassName, MIN_MTU, Timestamp, Version, sha256};
 use driftcast_issuer::keys::{self, Key};
 use driftcast_issuer::{
-    Content, Decision, Entropy, Feed, Heard, Issuer, IssuerError, Joining, Paths, Record, Setup, Start, relay_config,
+    Consent, Content, Decision, Entropy, Feed, Heard, Issuer, IssuerError, Joining, Paths, Record, Setup, Start,
+    relay_config,
 };
 use driftcast_store::{Disk, Store};
 
@@ -16,7 +17,7 @@ use super::bucket::{Bucket, Port};
 use super::machine::{Backup, Machine};
 use super::oracle::{Known, Oracle, require};
 use super::records::Records;
-use super::{CLASSES, Level, Parts};
+use super::{CLASSES, DELEGATED_CLASS, Level, Parts};
 use crate::locked;
 
 /// What a site's directory or floor holds.
@@ -256,7 +257,8 @@ impl Site {
         let is_news =
             |place: &usize| oracle.publications[*place].release.class == class && !oracle.is_seen(*place, &seen);
         let is_overtaken = self.records().known.iter().any(is_news);
-        let is_acknowledged = self.decide(start, (Content::Bundle(bundle), false), true_ms, oracle)?;
+        let is_acknowledged =
+            self.decide(start, (Content::Bundle(bundle), false), Consent::default(), true_ms, oracle)?;
         require(!is_acknowledged || !is_overtaken, "overtaken", || "a slow publication undid a later one".into())
     }
 
@@ -269,12 +271,42 @@ impl Site {
         oracle: &mut Oracle,
     ) -> Result<()> {
         let content = if bundle.is_empty() { Content::Nothing } else { Content::Bundle(bundle) };
-        self.order(class, (content, urgent), true_ms, oracle)
+        self.order(class, (content, urgent), true_ms, oracle).map(drop)
     }
 
-    pub fn order(&mut self, class: &ClassName, what: (Content, bool), true_ms: i64, oracle: &mut Oracle) -> Result<()> {
+    /// Returns whether the order was acknowledged.
+    pub fn order(
+        &mut self,
+        class: &ClassName,
+        what: (Content, bool),
+        true_ms: i64,
+        oracle: &mut Oracle,
+    ) -> Result<bool> {
+        self.order_with(class, what, Consent::default(), true_ms, oracle)
+    }
+
+    fn order_with(
+        &mut self,
+        class: &ClassName,
+        what: (Content, bool),
+        consent: Consent,
+        true_ms: i64,
+        oracle: &mut Oracle,
+    ) -> Result<bool> {
         let start = unless_refused(self.issuer().begin(class))?;
-        start.map_or(Ok(()), |start| self.decide(start, what, true_ms, oracle).map(drop))
+        start.map_or(Ok(false), |start| self.decide(start, what, consent, true_ms, oracle))
+    }
+
+    /// Whether the site can tell that the fleet may have a revocation which it lacks.
+    fn must_fear_unheard(&self, class: &ClassName) -> bool {
+        (self.is_shared() && self.port.is_out()) || class.as_str() == DELEGATED_CLASS || self.is_unsure(class.as_str())
+    }
+
+    fn may_fear_unheard(&self, class: &ClassName, records: &Records) -> Result<bool> {
+        let mut ended_epochs = 1..self.issuer().without_store().trust()?.epoch();
+        Ok(self.must_fear_unheard(class)
+            || records.may_doubt(class)
+            || ended_epochs.any(|epoch| records.has_missed(class, epoch)))
     }
 
     /// Returns whether the publication was acknowledged.
@@ -282,6 +314,7 @@ impl Site {
         &mut self,
         start: Start,
         (content, urgent): (Content, bool),
+        consent: Consent,
         true_ms: i64,
         oracle: &mut Oracle,
     ) -> Result<bool> {
@@ -291,7 +324,23 @@ impl Site {
         let is_plain = matches!(content, Content::Bundle(_) | Content::Nothing);
         let decision = Decision { content, urgent, now: self.date(true_ms) };
         let records = self.records();
-        let outcome = match self.issuer().decide(start, &decision, &|_| ()) {
+        let is_rollback = matches!(decision.content, Content::Earlier(_));
+        let is_unvouched = urgent && !consent.unheard && (is_rollback || matches!(decision.content, Content::General));
+        let outcome = match self.issuer().with_consent(consent).decide(start, &decision, &|_| ()) {
+            // The operator takes one of the ways that the refusal gives.
+            Err(IssuerError::MayUndo { class, allows_routine, .. })
+                if is_unvouched && self.may_fear_unheard(&class, &records)? =>
+            {
+                let unheard = is_rollback || !allows_routine || oracle.publications.len().is_multiple_of(2);
+                let consent = Consent { unheard, ..Consent::default() };
+                return self.order_with(&class, (decision.content, unheard), consent, true_ms, oracle);
+            }
+            Err(
+                IssuerError::Undoes { .. }
+                | IssuerError::NoVersion { .. }
+                | IssuerError::NoCopy { .. }
+                | IssuerError::Ambiguous { .. },
+            ) if is_rollback => None,
             Err(IssuerError::Unreviewed { class, version, .. }) if !urgent && oracle.is_urgent(&class, version) => None,
             Err(IssuerError::Restored(class)) if !urgent && records.may_doubt(&class) => None,
             Err(IssuerError::SetBack(class))
@@ -315,6 +364,9 @@ impl Site {
             outcome => unless_refused(outcome)?,
         };
         let Some(made) = outcome else { return Ok(false) };
+        require(!is_unvouched || !self.must_fear_unheard(&made.release.class), "unheard", || {
+            format!("an issuer that may lack a revocation of {} goes back urgently, unasked", made.release.class)
+        })?;
         // A decision that changes nothing is answered with the release that stands.
         let is_new = made.is_new;
         is_new.then(|| self.note_decision(&decision, made.release, &records, true_ms, oracle)).transpose()?;
@@ -349,8 +401,10 @@ impl Site {
         require(urgent || !self.is_unsure(class.as_str()), "unheard", || {
             format!("an issuer that had forgotten takes a routine publication of {class}")
         })?;
-        // A halt names no bundle, so it does not vouch for one.
-        if urgent && !matches!(decision.content, Content::General) {
+        require(urgent == (release.urgent == release.version), "urgent", || {
+            format!("{class} {} is not as urgent as was asked", release.version)
+        })?;
+        if urgent {
             self.update(|kept| {
                 kept.records.review(&class, &records.mishaps);
                 kept.unsure.remove(class.as_str());

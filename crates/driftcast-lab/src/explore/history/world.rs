@@ -244,9 +244,14 @@ impl World {
                     .enumerate()
                     .rev()
                     .filter(|(place, it)| it.release.class == class && !self.oracle.forged.contains(place));
-                let bundle = earlier.nth(1).filter(|_| again).map(|(_, it)| it.bundle.clone());
+                let earlier = earlier.nth(1).filter(|_| again).map(|(_, it)| (it.release.version, it.bundle.clone()));
+                let (version, bundle) = earlier.unzip();
                 let bundle = bundle.unwrap_or_else(|| self.new_bundle());
-                site.publish(&class, (bundle, urgent), true_ms, &mut self.oracle)?;
+                // In a hurry the operator tries a rollback first, and has the file in case that is refused.
+                let rollback = version.filter(|_| urgent).map(|version| (Content::Earlier(version), true));
+                if !rollback.map_or(Ok(false), |rollback| site.order(&class, rollback, true_ms, &mut self.oracle))? {
+                    site.publish(&class, (bundle, urgent), true_ms, &mut self.oracle)?;
+                }
             }
             Step::Retire { class: number, .. } => {
                 site.publish(&class(number)?, (Bytes::new(), false), true_ms, &mut self.oracle)?;

@@ -85,7 +85,7 @@ fn a_release_that_no_neighbour_takes_fails_and_is_still_sent() {
         let earlier = succeeds(machine.command("log").args(["--json", "--without-store"]));
         let earlier: Value = serde_json::from_str(earlier.lines().next().unwrap()).unwrap();
         command.args(["list", "--without-store"]).args((verb == "rollback").then(|| earlier["version"].to_string()));
-        command.args((verb == "rollback").then_some("--urgent"));
+        command.args(if verb == "rollback" { &["--urgent", "--unheard"][..] } else { &[] });
         assert!(complaints(&mut command).contains("a neighbour has this release"));
     }
 }
