@@ -1,22 +1,18 @@
 //! Which statements may tell the clock the earliest that it can be, and how the notes keep what they told it.
 
-use super::catalog::Catalog;
-use super::clock::{Clock, Earliest, SavedClock, Signed};
-use crate::statement::{Release, Trust};
-use crate::{Now, Timestamp, Uptime};
+use serde::{Deserialize, Serialize};
 
-/// The record's numbers are saved among the heartbeats' dates, under this one and those just below it. Earlier releases
-/// skip a date that they do not hold, and would refuse a new field.
-const FIRST_KEY: u64 = u64::MAX - 1;
-const NUMBERS: usize = 8;
-pub const HARDWARE_LEAD: Timestamp = key(1);
+use super::catalog::Catalog;
+use super::clock::{Clock, Earliest, SavedClock};
+use crate::statement::{Release, Trust};
+use crate::{Now, Uptime};
 
 /// What the notes keep of the earliest time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
     /// The root under which its dates were signed.
-    epoch: u32,
-    saved: Earliest,
+    pub epoch: u32,
+    pub saved: Earliest,
 }
 
 impl Record {
@@ -24,38 +20,6 @@ impl Record {
     pub fn of(catalog: &Catalog, clock: &Clock, now: Uptime) -> Option<Self> {
         has_schedule(catalog).then(|| Self { epoch: catalog.trust.epoch(), saved: clock.saved_earliest(now) })
     }
-
-    pub fn to_entries(self) -> Vec<(Timestamp, Timestamp)> {
-        let Earliest { served_ms, signed, issued_ms, rests_on_hardware } = self.saved;
-        let numbers: [_; NUMBERS] = [
-            Some(self.epoch.into()),
-            // This place is that of the hardware clock's lead, which is saved with the clock.
-            None,
-            rests_on_hardware.then_some(1),
-            served_ms,
-            signed.map(|signed| signed.last_ms),
-            signed.map(|signed| signed.believed_ms),
-            signed.map(|signed| signed.highest_ms),
-            issued_ms,
-        ];
-        let entry = |(place, number): (_, Option<i64>)| Some((key(place), Timestamp(number? as u64)));
-        numbers.into_iter().enumerate().filter_map(entry).collect()
-    }
-
-    pub fn from_entries(entries: &[(Timestamp, Timestamp)]) -> Option<Self> {
-        let numbers: [_; NUMBERS] = std::array::from_fn(|place| {
-            let (_, number) = entries.iter().find(|(date, _)| *date == key(place))?;
-            Some(number.0 as i64).filter(SavedClock::is_sane_ms)
-        });
-        let [epoch, _, on_hardware, served_ms, last_ms, believed_ms, highest_ms, issued_ms] = numbers;
-        let signed = || Some(Signed { last_ms: last_ms?, believed_ms: believed_ms?, highest_ms: highest_ms? });
-        let saved = Earliest { served_ms, signed: signed(), issued_ms, rests_on_hardware: on_hardware.is_some() };
-        Some(Self { epoch: epoch?.try_into().ok()?, saved })
-    }
-}
-
-const fn key(place: usize) -> Timestamp {
-    Timestamp(FIRST_KEY - place as u64)
 }
 
 /// Whether the newest release of some class has a date.
@@ -81,7 +45,7 @@ pub fn hear_held(catalog: &Catalog, clock: &mut Clock, now: Uptime) {
 /// Gives a node that has just started its earliest time: from the record, or else from the statements that it holds.
 pub fn resume(record: Option<(Record, SavedClock)>, catalog: &Catalog, clock: &mut Clock, now: Now) {
     if let Some((Record { epoch, saved }, then)) = record {
-        clock.resume_earliest(saved, &then, now);
+        clock.resume_earliest(saved.sane(), &then, now);
         if epoch == catalog.trust.epoch() {
             return;
         }

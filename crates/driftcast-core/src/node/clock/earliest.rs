@@ -4,6 +4,8 @@
 //! by the uptime, and across a boot by a hardware clock. The device's own clock can hold a signed date back, and never
 //! adds to it. See `journal/time-for-schedules.md`.
 
+use serde::{Deserialize, Serialize};
+
 use super::{Clock, JITTER_MS, SKEW_MS, SavedClock, millis};
 use crate::{Now, Timestamp, Uptime};
 
@@ -16,7 +18,7 @@ fn least_ms(counted_ms: i64) -> i64 {
 }
 
 /// What the sources have shown. In a [`Clock`] each time is an offset from [`least_ms`] of the uptime.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Earliest {
     /// The wall clock when it last followed a time service.
     pub served_ms: Option<i64>,
@@ -28,7 +30,7 @@ pub struct Earliest {
 }
 
 /// What the dates that were signed under the newest root have shown.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Signed {
     /// The last date that was heard.
     pub last_ms: i64,
@@ -39,6 +41,14 @@ pub struct Signed {
 }
 
 impl Earliest {
+    /// Leaves out each saved time with which a sum could overflow.
+    pub fn sane(self) -> Self {
+        let signed =
+            self.signed.filter(|it| [it.last_ms, it.believed_ms, it.highest_ms].iter().all(SavedClock::is_sane_ms));
+        let [served_ms, issued_ms] = [self.served_ms, self.issued_ms].map(|it| it.filter(SavedClock::is_sane_ms));
+        Self { served_ms, signed, issued_ms, ..self }
+    }
+
     fn shifted(self, by_ms: i64) -> Self {
         let signed = self.signed.map(|it| Signed {
             last_ms: it.last_ms + by_ms,

@@ -72,14 +72,10 @@ pub struct SavedClock {
     pub is_timed: bool,
     /// The signed time, and the newest heartbeat's own.
     pub signed: Option<(i64, Timestamp)>,
-    /// The notes store this after their other fields, and only if there was such a step.
-    #[serde(skip)]
     pub lone_step: LoneStep,
-    /// The latest time that a signed date or a time service has shown. The notes store it apart from these fields.
-    #[serde(skip)]
+    /// The latest time that a signed date or a time service has shown.
     pub proven_ms: Option<i64>,
-    /// How far the hardware clock was ahead of the wall clock, if there was one. The notes store it apart too.
-    #[serde(skip)]
+    /// How far the hardware clock was ahead of the wall clock, if there was one.
     pub hardware_lead_ms: Option<i64>,
 }
 
