@@ -90,6 +90,6 @@ An issuer's own `next-root` stays under the lock of its directory, which `issuer
 ## What went wrong
 
 - `issuer status` failed for a panel's class after any rotation, since it took every own release of an earlier epoch for lapsed. The library's tests
-  had looked only at the rotation's own report. `earlier_program_drops_a_panel` found it.
+  had looked only at the rotation's own report. The script that is now `panels_release_outlasts_new_keys` found it.
 - 3f2bd40's `rotate` makes a key for all classes, and nothing in a root that its devices accept can stop that. It needs the root key. The status now
   fails for such a root, and the next one mends it.

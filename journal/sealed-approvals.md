@@ -33,7 +33,7 @@ None of these needs the bucket or the spare.
 
 The new fields follow the old ones, where c853730 does not look. So it reads a new proposal, and its open part joins a sealed one. It drops the
 fields when it writes the file, and so could a carrier. `approve` therefore refuses a file without them, unless it has `--unsealed`.
-A proposal that c853730 has approved is submitted as before.
+That was 0.2.0. Since [its support ended](older-programs.md), there is no `--unsealed`, and a file with an open part or without those fields is refused as it is read.
 
 ## Costs
 

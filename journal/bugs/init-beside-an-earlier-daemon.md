@@ -9,3 +9,4 @@ Script: `init_ignores_lock_of_earlier_daemon`.
 - **Tried.** An earlier release's `init` or import has no socket, and is still not noticed on such a device.
 - **Test.** The script.
 - **Cost.** None.
+- **Ended** when [programs before 0.2.0 lost their support](../older-programs.md). The script went with it.

@@ -8,3 +8,4 @@ Script: `issuer_signs_a_lost_panels_class_without_end`.
 - **Fix.** The check is in `signing::release_key`, which gives the key to decisions and repeats alike.
 - **Test.** The script.
 - **Cost.** None.
+- **Ended** when [programs before 0.2.0 lost their support](../older-programs.md). The script went with it.

@@ -8,4 +8,4 @@ Script: `job_undoes_revocation_after_restore_and_revoke`.
 - **Fix.** Each of them moves the note to its own decision.
 - **Test.** The script.
 - **Cost.** One publication with `--urgent`, or of the present bundle, as after any such restore.
-- **What is left.** c853730 does not know the note, and drops it when it writes the state. To see that, unpack the backup, publish another class with c853730, and run the job with this program.
+- **What was left,** until [programs before 0.2.0 lost their support](../older-programs.md). c853730 does not know the note, and drops it when it writes the state. To see that, unpack the backup, publish another class with c853730, and run the job with this program.

@@ -9,3 +9,4 @@ Script: `rollout_overlooks_a_quiet_earlier_issuer`.
 - **Test.** The script.
 - **Cost.** A first rollout reads every page. A machine that was retired long ago takes `--all-upgraded` once.
 - **Limits.** A machine that has never published, or only in a page that is lost, is not noticed.
+- **Ended** when [programs before 0.2.0 lost their support](../older-programs.md). The script went with it.

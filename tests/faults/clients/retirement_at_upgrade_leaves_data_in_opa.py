@@ -11,7 +11,7 @@ from rigs.services import *
 
 old = os.environ.get("DRIFTCAST_C62DB97")
 need(old, "DRIFTCAST_C62DB97 is needed")
-link = issuer()
+link = bridging_issuer()
 first = BIN if CONTROL else old
 need(subprocess.run([first, *"device init t --trust iss/trust.json".split()], capture_output=True).returncode == 0, "init")
 line = f"device run t --trust iss/trust.json {link()} --api {api}"

@@ -6,17 +6,19 @@ import os
 import time
 
 from rigs import services
-from rigs.services import CONTROL, active, done, issuer, must, need, publish, run, start, status, stop, until
+from rigs.services import CONTROL, active, bridging_issuer, done, must, need, publish, run, start, status, stop, until
 
-new = services.BIN
+new, link = services.BIN, bridging_issuer()
 need(os.environ.get("DRIFTCAST_C62DB97"), "set DRIFTCAST_C62DB97")
-services.BIN = new if CONTROL else os.environ["DRIFTCAST_C62DB97"]
-flags = (f"device run t --trust iss/trust.json {issuer()()} --check", "rev=/bin/sh -c 'grep -q deny || { sleep 8; false; }'")
+services.BIN = first = new if CONTROL else os.environ["DRIFTCAST_C62DB97"]
+flags = (f"device run t --trust iss/trust.json {link()} --check", "rev=/bin/sh -c 'grep -q deny || { sleep 8; false; }'")
 must("device init t --trust iss/trust.json")
 daemon = start(*flags)
+services.BIN = new
 publish(b"deny 17\n")
 need(until(active, 60), "the first bundle did not come")
 publish(b"DENY 17\nDENY 18\n", flags="--urgent")
+services.BIN = first
 need(until(lambda: status()["classes"]["rev"]["state"] == "rejected", 60), "not rejected")
 stop(daemon)
 services.BIN = new

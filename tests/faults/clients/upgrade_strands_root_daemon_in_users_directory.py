@@ -9,7 +9,7 @@ from rigs.services import *
 
 old = os.environ.get("DRIFTCAST_C62DB97")
 need(old, "DRIFTCAST_C62DB97 is needed")
-link = issuer()
+link = bridging_issuer()
 os.mkdir("t")
 if not CONTROL:
     os.chown("t", 1000, 1000)

@@ -3,10 +3,10 @@ A truck of 3f2bd40 takes that retirement too, and its OPA unloads the class once
 Usage: SCRIPT DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""
 
 from rigs.opa import DOOR, ROOTS, api, ask, at, build, earlier, errors, is_open, opa
-from rigs.services import CONTROL, active, done, get, issuer, must, need, publish, run, start, stop, until, write
+from rigs.services import CONTROL, active, bridging_issuer, done, get, must, need, publish, run, start, stop, until, write
 
 secret = None if CONTROL else "only-for-tests"
-link = issuer()
+link = bridging_issuer()
 publish("map 1", "maps")
 for truck, begin in ("new", start), ("old", earlier):
     (earlier if truck == "old" else must)(f"device init {truck} --trust iss/trust.json")

@@ -1,5 +1,5 @@
-"""A root's holder still has 3f2bd40 on the offline machine, and the fleet has had a revocation. Right (K4, O1): the holder can sign a
-plain rotation, as with an issuer of c853730. With --control the release is routine.
+"""A root's holder still has 0.2.0 on the offline machine, and the fleet has had a revocation. Right (K4, O1): the holder can sign a
+plain rotation. With --control the release is routine.
 Usage: earlier_holder_cannot_sign_a_rotation.py DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""
 
 import glob
@@ -8,8 +8,8 @@ import subprocess
 
 from rigs.wires import BIN, CONTROL, done, fleet, need, publish
 
-EARLIER = os.environ.get("DRIFTCAST_3F2BD40")
-need(EARLIER, "set DRIFTCAST_3F2BD40")
+EARLIER = os.environ.get("DRIFTCAST_8E85C00")
+need(EARLIER, "set DRIFTCAST_8E85C00")
 fleet()
 os.rename(*glob.glob("iss/keys/root*"), "root.key")
 publish("rev", b"deny driver 7\n", "" if CONTROL else "--urgent")

@@ -1,4 +1,4 @@
-"""On A, `revoke --overrule` waits for the root holder. B of the same bucket runs 3f2bd40 and finishes a plain `revoke`, which does
+"""On A, `revoke --overrule` waits for the root holder. B of the same bucket runs 0.2.0 and finishes a plain `revoke`, which does
 less: a truck keeps a thief's urgent bundle that the issuer has not heard of.
 
 By runbook 4, A's status must then fail until it revokes again. Instead it passes. `--control` runs this program on B.
@@ -13,7 +13,7 @@ from rigs.conflicts import share_keys
 
 init()
 shutil.move(*glob.glob("A/keys/root*"), "root.key")
-door, program = join("B"), None if CONTROL else offices.earlier("DRIFTCAST_3F2BD40")
+door, program = join("B"), None if CONTROL else offices.earlier("DRIFTCAST_8E85C00")
 own = publish("B", "deny 17")
 must("device init truck --trust trust.json")
 must(f"issuer join thief --trust trust.json --key {glob.glob('A/keys/release*')[0]}")

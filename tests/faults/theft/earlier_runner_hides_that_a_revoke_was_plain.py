@@ -1,5 +1,5 @@
 """On A, `revoke --overrule` waits for the root holder. B of the same bucket finishes a plain `revoke`, so a truck keeps a thief's
-urgent bundle. Before A next looks, a runner of 3f2bd40 publishes another class.
+urgent bundle. Before A next looks, a runner of 0.2.0 publishes another class.
 
 By runbook 4, A's status must fail until it revokes again. Instead it passes. `--control` runs this program on the runner.
 """
@@ -22,7 +22,7 @@ waiting = run(f"issuer revoke A --overrule --trust rev={own['version']}")
 need("nothing is revoked" in waiting.stderr, "the revocation does not wait for signatures")
 need("epoch 2" in run("issuer revoke B --key root.key").stdout, "B did not revoke")
 share_keys("B", "A")
-door, program = Door("runner"), None if CONTROL else offices.earlier("DRIFTCAST_3F2BD40")
+door, program = Door("runner"), None if CONTROL else offices.earlier("DRIFTCAST_8E85C00")
 offices.must(f"issuer join runner --state s3://fleet/i --trust B/trust.json --key {offices.key('B', 'release')}", program, **door.env)
 offices.publish("runner", "maps", "road 1", program=program, **door.env)
 status = run("issuer status A")

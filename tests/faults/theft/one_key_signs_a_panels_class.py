@@ -1,8 +1,8 @@
 """The class `list` needs two approvers. Thieves publish it with one key each: the release key, the heartbeat key, an approver's, and the
 release key from before the panel. Each sends it by UDP, a gateway's push, a beam, capsules alone, a fountain alone, a mirror and a parcel.
 So that a thief's programs take his release for good, the script gives them a root of their own, and a witness on each link has that root too.
-Right: every witness takes the forgery, and no truck of this program or of 3f2bd40 does. What two approvers sign reaches every truck.
-Usage: one_key_signs_a_panels_class.py DRIFTCAST, with DRIFTCAST_3F2BD40 set.  Exit 0: right; 1: fault; 2: could not test."""
+Right: every witness takes the forgery, and no truck of this program or of 0.2.0 does. What two approvers sign reaches every truck.
+Usage: one_key_signs_a_panels_class.py DRIFTCAST, with DRIFTCAST_8E85C00 set.  Exit 0: right; 1: fault; 2: could not test."""
 
 import glob
 import json
@@ -18,8 +18,8 @@ from rigs import wires
 from rigs.panels import make_panel, publish_approved
 from rigs.wires import done, has, need, run, start, status, until
 
-THIS, EARLIER = wires.BIN, os.environ.get("DRIFTCAST_3F2BD40", "")
-need(os.path.isfile(EARLIER), "DRIFTCAST_3F2BD40 must name the earlier program")
+THIS, EARLIER = wires.BIN, os.environ.get("DRIFTCAST_8E85C00", "")
+need(os.path.isfile(EARLIER), "DRIFTCAST_8E85C00 must name the earlier program")
 FIRST, SECOND = b"deny 17\n", os.urandom(600)
 # Beside these a slow beam sends capsules, and with many more classes a fountain in their place.
 OTHERS = {f"zone{n}": 300 for n in range(10)} | {"maps": 200_000}

@@ -1,6 +1,6 @@
-"""A class needs two approvers, and a truck runs 3f2bd40. The keys are rotated, then revoked, and then rotated by 3f2bd40, which knows no panels.
-Right: the truck's release stays current and confirmed, with no approver. `issuer status` fails after the last rotation, and the next mends it.
-Usage: earlier_program_drops_a_panel.py DRIFTCAST, with DRIFTCAST_3F2BD40 set.  Exit 0: right; 1: fault; 2: could not test."""
+"""A class needs two approvers, and a truck runs 0.2.0. The keys are rotated, and then revoked.
+Right: the truck's release stays current and confirmed, with no approver. The class keeps its panel, whose next release arrives.
+Usage: SCRIPT DRIFTCAST.  Exit 0: right; 1: fault; 2: could not test."""
 
 import os
 import subprocess
@@ -9,8 +9,8 @@ from rigs import wires
 from rigs.panels import make_panel, publish_approved
 from rigs.wires import device, done, fleet, has, issuer, need, publish, run, status, until
 
-THIS, EARLIER = wires.BIN, os.environ.get("DRIFTCAST_3F2BD40", "")
-need(os.path.isfile(EARLIER), "DRIFTCAST_3F2BD40 must name the earlier program")
+THIS, EARLIER = wires.BIN, os.environ.get("DRIFTCAST_8E85C00", "")
+need(os.path.isfile(EARLIER), "DRIFTCAST_8E85C00 must name the earlier program")
 
 
 def earlier(action, *args):
@@ -43,12 +43,8 @@ for epoch, verb in enumerate(["status", "rotate", "revoke"], 2):
     if not until(lambda epoch=epoch: is_confirmed(epoch), 130):
         done(False, f"after {verb}, the truck has {earlier(status, 'old')['classes']}")
 
-earlier(run, "issuer rotate iss")
-if "one key can sign" not in refusal("issuer status iss"):
-    done(False, "the status passes a root that has lost its panel")
-run("issuer rotate iss")
 publish("maps", b"road 1\n", "--urgent")
 if refusal("issuer status iss") or "needs 2 approvers" not in refusal("issuer publish iss list in --urgent"):
-    done(False, "the next root did not bring the panel back")
+    done(False, "the class has lost its panel")
 publish_approved("iss", "list", b"deny 18\n")
 done(until(lambda: has("old", "list", b"deny 18\n"), 60), "the truck is to get the panel's next release")
