@@ -3,7 +3,7 @@
 //! The proposer is not trusted. The roots vouch for themselves, since the signature covers the fleet's id, which is a hash
 //! of the first. Both bundles are rebuilt from their payloads as on a device, and must match the signed hashes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use driftcast_format::payload::PayloadSpec;
 use driftcast_format::statement::{
@@ -14,7 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use super::armour::{self, decode, decode_extended, encode};
 use super::seal::{Seal, submitters};
-use super::tally::{Part, SealedParts, Tally};
+use super::share::identifier;
+use super::tally::{Part, Tally};
 use super::{ApprovalError, Result};
 use crate::keys::{Key, StandIn};
 use crate::replica::attestation::{LineKind, Note};
@@ -33,8 +34,8 @@ pub struct ReleaseProposal {
     pub(crate) terms: Terms,
     pub(crate) payloads: Vec<Payload>,
     pub(super) tally: Tally,
-    /// `None` if an earlier program wrote the file last.
-    sealing: Option<Sealing>,
+    /// A key of the proposer's to which parts are sealed too.
+    stand_in: Option<StandIn>,
     trust: Trust,
     release: Unapproved,
     bundle: Bytes,
@@ -73,12 +74,6 @@ pub(crate) struct Payload {
     pub merkle_cap: Option<Bytes>,
 }
 
-/// Asks approvers to seal their parts.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct Sealing {
-    stand_in: Option<StandIn>,
-}
-
 /// A proposal that enough approvers have signed.
 pub struct Approved<'a> {
     pub(crate) proposal: &'a ReleaseProposal,
@@ -104,20 +99,17 @@ impl Approved<'_> {
                  it where it was proposed, if the release key was used there",
             )
         };
-        let (mut tally, mut last) = (tally.clone(), None::<Key>);
-        for part in tally.parts.values_mut() {
-            let Some(sealed) = part.sealed.take() else { continue };
+        let (mut opened, mut last) = (BTreeMap::new(), None::<Key>);
+        for (place, sealed) in tally.sealed() {
             let readers = Vec::from_iter(sealed.readers());
             let key = match last.take().filter(|key| readers.contains(&key.public())) {
                 Some(key) => key,
                 None => opener(&readers)?.ok_or_else(keyless)?,
             };
-            part.signature = Some(sealed.open(last.insert(key), terms)?.ok_or_else(changed)?);
+            opened.insert(identifier(place), sealed.open(last.insert(key), terms)?.ok_or_else(changed)?);
         }
-        if tally.signature.is_none() {
-            tally.join(release).map_err(|_| changed())?;
-        }
-        Ok(release.signed(tally.signature.as_ref().and_then(|bytes| bytes.as_array()).ok_or_else(changed)?)?)
+        let signature = tally.join(release, &opened).map_err(|_| changed())?;
+        Ok(release.signed(signature.as_array().ok_or_else(changed)?)?)
     }
 }
 
@@ -163,16 +155,7 @@ impl ReleaseProposal {
             )?;
         }
         let present = present.map(|release| Present { bundle: build::bundle_of(&release, &carried), release });
-        Ok(Self {
-            terms,
-            payloads,
-            tally: Tally::default(),
-            sealing: Some(Sealing { stand_in }),
-            trust,
-            release,
-            bundle,
-            present,
-        })
+        Ok(Self { terms, payloads, tally: Tally::default(), stand_in, trust, release, bundle, present })
     }
 
     /// Reads and checks what [`Self::to_text`] wrote.
@@ -180,18 +163,18 @@ impl ReleaseProposal {
         let body = armour::unwrap(LABEL, text)?;
         let (head, payloads): (&[u8], [Option<Payload>; MAX_PAYLOADS]) = decode(&body)?;
         require(head.len() <= MAX_TERMS_BYTES, "it has over 8 MB besides its payloads")?;
-        let ((terms, tally), rest): ((Terms, Tally), Option<(Sealing, SealedParts)>) = decode_extended(head)?;
-        let (sealing, sealed) = rest.unzip();
-        let (tally, stand_in) =
-            (tally.with_sealed(sealed.unwrap_or_default()), sealing.clone().and_then(|it| it.stand_in));
-        let proposal = Self { tally, sealing, ..Self::new(terms, payloads.into_iter().flatten().collect(), stand_in)? };
+        let ((terms, tally), rest): ((Terms, Tally), _) = decode_extended(head)?;
+        let (stand_in, sealed) = rest.ok_or(ApprovalError::TakesNoSeal)?;
+        let proposal = Self::new(terms, payloads.into_iter().flatten().collect(), stand_in)?;
+        let proposal = Self { tally: tally.with_sealed(sealed), ..proposal };
         proposal.check_parts(&proposal.tally)?;
-        let is_sound = proposal.tally.signature.is_none() || proposal.approved().is_ok();
-        require(is_sound, "the panel's signature on it is wrong")?;
         Ok(proposal)
     }
 
-    pub(super) fn check_parts(&self, Tally { parts, .. }: &Tally) -> Result<()> {
+    pub(super) fn check_parts(&self, tally @ Tally { parts, .. }: &Tally) -> Result<()> {
+        if tally.has_open_part() {
+            return Err(ApprovalError::TakesNoSeal);
+        }
         require(parts.len() <= self.release.panel().threshold.into(), "it has more approvals than it needs")?;
         for (place, Part { approval, .. }) in parts {
             let is_right = approval.place == *place && self.release.check(self.note(), approval).is_ok();
@@ -203,21 +186,13 @@ impl ReleaseProposal {
     /// The file's text.
     pub fn to_text(&self) -> String {
         let payloads: [_; MAX_PAYLOADS] = std::array::from_fn(|place| self.payloads.get(place));
-        let (mut head, sealed) = (encode(&(&self.terms, &self.tally)), self.tally.sealed());
-        if self.sealing.is_some() || !sealed.is_empty() {
-            head.extend(encode(&(self.sealing.clone().unwrap_or_default(), sealed)));
-        }
+        let head = encode(&(&self.terms, &self.tally, &self.stand_in, self.tally.sealed()));
         let body = encode(&(head, payloads));
         armour::wrap(LABEL, "To see what this proposes, run: driftcast approve THIS_FILE", &body)
     }
 
-    pub(super) fn join_open_parts(&mut self) -> Result<()> {
-        self.tally.join(&self.release)
-    }
-
-    pub(super) fn seal(&self) -> Result<Seal> {
-        let sealing = self.sealing.as_ref().ok_or(ApprovalError::TakesNoSeal)?;
-        Ok(Seal::new(&self.terms, &self.trust, sealing.stand_in.as_ref()))
+    pub(super) fn seal(&self) -> Seal {
+        Seal::new(&self.terms, &self.trust, self.stand_in.as_ref())
     }
 
     /// The fleet's roots.
@@ -291,9 +266,6 @@ impl ReleaseProposal {
     pub fn approved(&self) -> Result<Approved<'_>> {
         if !self.tally.is_complete(&self.release) {
             return Err(ApprovalError::NotApproved { have: self.tally.signed(), need: self.release.panel().threshold });
-        }
-        if let Some(signature) = &self.tally.signature {
-            self.release.signed(signature.as_array().ok_or(ApprovalError::Damaged)?)?;
         }
         Ok(Approved { proposal: self })
     }

@@ -17,17 +17,17 @@ use super::share::identifier;
 pub(super) struct Tally {
     /// By the approvers' places. There are never more than the threshold.
     pub parts: BTreeMap<u8, Part>,
-    /// There is none if a part is sealed.
-    pub signature: Option<Vec<u8>>,
+    /// The file's place for a whole signature. A file that has one is refused, since anybody could deliver it.
+    open_signature: Option<Vec<u8>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Part {
     pub approval: Approval,
     pub commitments: SigningCommitments,
-    /// It can be made only once every signer has committed, and fits only those commitments.
-    pub signature: Option<SignatureShare>,
-    /// The same, for the issuer alone. Files have it after the tally, where earlier programs do not look.
+    /// As [`Tally::open_signature`], for this approver's part of it.
+    open: Option<SignatureShare>,
+    /// It can be made only once every signer has committed, and fits only those commitments. Files have it after the tally.
     #[serde(skip)]
     pub sealed: Option<Sealed>,
 }
@@ -35,8 +35,12 @@ pub(super) struct Part {
 pub(super) type SealedParts = BTreeMap<u8, Sealed>;
 
 impl Part {
+    pub fn new(approval: Approval, commitments: SigningCommitments) -> Self {
+        Self { approval, commitments, open: None, sealed: None }
+    }
+
     pub fn is_signed(&self) -> bool {
-        self.signature.is_some() || self.sealed.is_some()
+        self.sealed.is_some()
     }
 }
 
@@ -57,23 +61,21 @@ impl Tally {
     /// Whether the approvers have nothing more to add.
     pub fn is_complete(&self, release: &Unapproved) -> bool {
         self.signed() == usize::from(release.panel().threshold)
-            && (self.signature.is_some() || self.parts.values().any(|part| part.sealed.is_some()))
+    }
+
+    pub fn has_open_part(&self) -> bool {
+        self.open_signature.is_some() || self.parts.values().any(|part| part.open.is_some())
     }
 
     pub fn commitments(&self) -> BTreeMap<Identifier, SigningCommitments> {
         self.parts.iter().map(|(place, part)| (identifier(*place), part.commitments)).collect()
     }
 
-    /// Makes and checks the panel's signature, if every part is there and open.
-    pub fn join(&mut self, release: &Unapproved) -> Result<()> {
-        let open = self.parts.iter().map(|(place, part)| Some((identifier(*place), part.signature?)));
-        if let Some(all) = open.collect::<Option<BTreeMap<_, _>>>() {
-            let package = SigningPackage::new(self.commitments(), &release.message());
-            // The issuer knows only the panel's key, which shows that a part is wrong, but not whose.
-            let key = PublicKeyPackage::new(BTreeMap::new(), VerifyingKey::deserialize(&release.panel_key().0)?, None);
-            let signature = frost_ed25519::aggregate_custom(&package, &all, &key, CheaterDetection::Disabled)?;
-            self.signature = Some(signature.serialize()?);
-        }
-        Ok(())
+    /// Makes and checks the panel's signature, from the `opened` parts.
+    pub fn join(&self, release: &Unapproved, opened: &BTreeMap<Identifier, SignatureShare>) -> Result<Vec<u8>> {
+        let package = SigningPackage::new(self.commitments(), &release.message());
+        // The issuer knows only the panel's key, which shows that a part is wrong, but not whose.
+        let key = PublicKeyPackage::new(BTreeMap::new(), VerifyingKey::deserialize(&release.panel_key().0)?, None);
+        Ok(frost_ed25519::aggregate_custom(&package, opened, &key, CheaterDetection::Disabled)?.serialize()?)
     }
 }

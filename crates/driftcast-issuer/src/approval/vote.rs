@@ -23,8 +23,9 @@ pub struct Vote {
     /// What the approver was shown. Nothing else is ever signed, whatever file comes back.
     message: Vec<u8>,
     part: Part,
-    /// It is fixed with the message, so a file that comes back cannot ask for an open part.
-    seal: Option<(Seal, ChaCha20Rng)>,
+    /// It is fixed with the message, so a file that comes back cannot name other readers.
+    seal: Seal,
+    rng: ChaCha20Rng,
 }
 
 /// The approvals in a proposal, as an approver left them on signing. They hold no secret, so they can be kept, and put
@@ -48,24 +49,13 @@ impl Vote {
     ///
     /// A vote that they entered earlier has lost its nonce, so it is taken out, with the signatures that counted on it.
     pub fn new(proposal: &mut ReleaseProposal, key: &Key, share: Share, entropy: Entropy<'_>) -> Result<Self> {
-        let seal = Some((proposal.seal()?, share::rng(entropy)));
-        Ok(Self { seal, ..Self::unsealed(proposal, key, share, entropy)? })
-    }
-
-    /// As [`Self::new`], for an earlier program. If no part is sealed, whoever has the file can deliver the release.
-    pub fn unsealed(proposal: &mut ReleaseProposal, key: &Key, share: Share, entropy: Entropy<'_>) -> Result<Self> {
         let (approval, message) = (proposal.release().approve(proposal.note(), key)?, proposal.release().message());
         if proposal.tally.parts.remove(&approval.place).is_some() {
             proposal.tally.parts.retain(|_, part| !part.is_signed());
         }
+        let (seal, rng) = (proposal.seal(), share::rng(entropy));
         let (nonces, commitments) = round1::commit(share.secret.signing_share(), &mut share::rng(entropy));
-        Ok(Self {
-            share,
-            nonces: Zeroizing::new(nonces),
-            message,
-            part: Part { approval, commitments, signature: None, sealed: None },
-            seal: None,
-        })
+        Ok(Self { share, nonces: Zeroizing::new(nonces), message, part: Part::new(approval, commitments), seal, rng })
     }
 
     /// Adds the vote to a copy of its proposal, unless it is there.
@@ -84,17 +74,13 @@ impl Vote {
         Ok(if proposal.tally.parts.len() == threshold { Progress::Ready } else { progress })
     }
 
-    /// Adds this approver's part of the signature. If none is sealed, the last to do so joins the parts.
-    pub fn sign(self, proposal: &mut ReleaseProposal) -> Result<SignedParts> {
+    /// Adds this approver's part of the signature, sealed to the issuer.
+    pub fn sign(mut self, proposal: &mut ReleaseProposal) -> Result<SignedParts> {
         self.enter(proposal)?;
         let package = SigningPackage::new(proposal.tally.commitments(), &self.message);
         let signature = round2::sign(&package, &self.nonces, &self.share.secret)?;
-        let part = match self.seal {
-            Some((seal, mut rng)) => Part { sealed: Some(seal.close(signature, &mut rng)), ..self.part },
-            None => Part { signature: Some(signature), ..self.part },
-        };
-        proposal.tally.parts.insert(part.approval.place, part);
-        proposal.join_open_parts()?;
+        self.part.sealed = Some(self.seal.close(signature, &mut self.rng));
+        proposal.tally.parts.insert(self.part.approval.place, self.part);
         Ok(SignedParts(proposal.tally.clone()))
     }
 }
@@ -121,7 +107,6 @@ impl SignedParts {
                 part.clone_from(kept);
             }
         }
-        proposal.join_open_parts()?;
         Ok(proposal.approved().is_ok() || proposal.awaited() != awaited)
     }
 }

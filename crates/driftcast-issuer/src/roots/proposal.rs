@@ -17,12 +17,8 @@ use crate::naming::DecisionName;
 use crate::stamp::stamp;
 use crate::{IssuerError, Result, files};
 
-/// The format of a proposal that every program signs. An earlier one may drop its [`Terms`].
-const PLAIN_FORMAT: u32 = 1;
-/// The format of a proposal whose terms must not be dropped. Earlier programs refuse it.
-const BINDING_FORMAT: u32 = 2;
-/// The format of a proposal for a root with fields, which an earlier program would leave out of what it signs.
-const FIELDS_FORMAT: u32 = 3;
+/// Formats 1 and 2 have the same layout, with less at the end.
+const FORMAT: u32 = 3;
 /// Room for thousands of rotations, as in a trust file.
 const MAX_FILE_BYTES: u64 = 16_000_000;
 
@@ -36,7 +32,7 @@ pub struct Proposal {
     /// See [`Revocation::overrule`].
     overrule: bool,
     sealed: Option<Statement>,
-    /// In the file they follow the rest, since earlier programs wrote none.
+    /// In the file they follow the rest. The oldest files have none.
     #[serde(skip)]
     terms: Terms,
 }
@@ -67,7 +63,7 @@ impl Proposal {
     pub fn read(disk: &dyn Disk, path: &Path) -> Result<Self> {
         // The operator names this file, and may have named a catalog or a spare.
         let proposal = match sealed::unseal(&files::read_within(disk, path, MAX_FILE_BYTES).at(path)?) {
-            Some((PLAIN_FORMAT | BINDING_FORMAT | FIELDS_FORMAT, body)) => Self::parse(&body),
+            Some((1..=FORMAT, body)) => Self::parse(&body),
             Some((format, body)) if !body.starts_with(b"{") => {
                 return Err(IssuerError::UnknownFormat { path: path.into(), format });
             }
@@ -79,7 +75,7 @@ impl Proposal {
     fn parse(body: &[u8]) -> Option<Self> {
         let (proposal, rest): (Self, _) = postcard::take_from_bytes(body).ok()?;
         let are_missing = rest.is_empty();
-        // One earlier program put here what a revocation trusts, with no classes.
+        // An old file has here what a revocation trusts, with no classes.
         let (trusted, rest): (Option<Vec<Fingerprint>>, _) =
             if rest.is_empty() { (None, rest) } else { postcard::take_from_bytes(rest).ok()? };
         let name = |(version, (sha256, _)): Fingerprint| DecisionName::new(None, version, &sha256);
@@ -96,14 +92,12 @@ impl Proposal {
 
     pub(super) fn to_file(&self) -> driftcast_format::Bytes {
         let body = postcard::to_stdvec(&(self, None::<()>, &self.terms)).expect("our types always serialise");
-        let format = if self.revokes() || !self.terms.twins.is_empty() { BINDING_FORMAT } else { PLAIN_FORMAT };
-        let format = if self.draft.fields().is_empty() { format } else { FIELDS_FORMAT };
-        sealed::seal_as(format, &[&body, self.draft.fields()].concat())
+        sealed::seal_as(FORMAT, &[&body, self.draft.fields()].concat())
     }
 
     /// Whether accepting it will leave the old keys' decisions untrusted.
     pub fn revokes(&self) -> bool {
-        // An earlier program's proposal may overrule without saying that it revokes.
+        // An old file may overrule without saying that it revokes.
         self.overrule || self.terms.trusted.is_some()
     }
 

@@ -1,7 +1,7 @@
 //! Only `submit` completes a panel's signature.
 
 use driftcast_core::Bytes;
-use driftcast_issuer::approval::{ApprovalError, ReleaseProposal, Vote};
+use driftcast_issuer::approval::{ApprovalError, ReleaseProposal};
 use driftcast_issuer::{Change, Content, IssuerError};
 use driftcast_store::FakeDisk;
 
@@ -36,28 +36,14 @@ fn urgent(rig: &Rig, bundle: &Bytes) -> ReleaseProposal {
 #[test]
 fn a_carrier_can_neither_put_in_a_key_nor_take_the_seal_off() {
     let (rig, [deny]) = (Rig::new(1), versions());
-    let people = People::in_charge(&rig);
+    People::in_charge(&rig);
     let proposal = urgent(&rig, &deny);
     let mut own = sealing(&proposal);
     with_sealing(&proposal, &own).unwrap();
     own[1..33].copy_from_slice(&rig.key().public().0);
     assert!(matches!(with_sealing(&proposal, &own), Err(ApprovalError::False(_))));
 
-    let mut bare = with_sealing(&proposal, &[]).unwrap();
-    let vote = Vote::new(&mut bare, &people.keys[0], people.shares[0].clone(), &mut || rig.secret());
-    assert!(matches!(vote, Err(ApprovalError::TakesNoSeal)));
-}
-
-#[test]
-fn a_sealed_part_and_an_open_one_make_a_signature() {
-    let (rig, [deny]) = (Rig::new(1), versions());
-    let people = People::in_charge(&rig);
-    let mut proposal = urgent(&rig, &deny);
-    let sealed = people.vote(&rig, 0, &mut proposal);
-    let open = Vote::unsealed(&mut proposal, &people.keys[1], people.shares[1].clone(), &mut || rig.secret()).unwrap();
-    open.sign(&mut proposal).unwrap();
-    sealed.sign(&mut proposal).unwrap();
-    submit(&rig, &mailed(&proposal));
+    assert!(matches!(with_sealing(&proposal, &[]), Err(ApprovalError::TakesNoSeal)));
 }
 
 #[test]

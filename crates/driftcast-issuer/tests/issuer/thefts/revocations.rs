@@ -113,11 +113,10 @@ fn nothing_that_a_thief_writes_over_the_buckets_state_stops_a_revocation() {
 }
 
 #[test]
-fn a_revocations_file_is_one_that_earlier_programs_refuse_and_a_rotations_is_not() {
-    for (change, format) in [(Change::default(), 1), (revocation(), 2)] {
+fn the_file_of_a_proposed_root_keeps_its_terms() {
+    for change in [Change::default(), revocation()] {
         let rig = Rig::new(1);
         let proposal = rig.issuer.propose(&change, &[], rig.tick(), &mut || rig.secret()).unwrap();
-        assert_eq!(sealed::unseal(&rig.disk.peek(&rig.paths.proposal()).unwrap()).unwrap().0, format);
         assert_eq!(Proposal::read(&rig.disk, &rig.paths.proposal()).unwrap(), proposal);
     }
 }

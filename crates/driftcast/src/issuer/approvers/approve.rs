@@ -45,10 +45,6 @@ pub struct ApproveArgs {
     /// Drop the approvals that the file has, if one of those approvers cannot finish
     #[arg(long, requires = "key")]
     restart: bool,
-
-    /// Sign for an issuer or an approver that runs c853730; whoever has the file may then deliver it without `submit`
-    #[arg(long, requires = "key")]
-    unsealed: bool,
 }
 
 impl ApproveArgs {
@@ -60,7 +56,7 @@ impl ApproveArgs {
             let key = self.ask(&proposal, key_file, &file)?;
             let share = Share::beside(&RealDisk, key_file, &key, proposal.release().panel_key())?;
             let signing = Signing { file, key_file, share, abandoned: self.abandoned().collect() };
-            signing.run(&mut proposal, key, self.restart, self.unsealed)?;
+            signing.run(&mut proposal, key, self.restart)?;
         }
         writeln!(stdout(), "{}", review::next_step(&proposal, &self.proposal))?;
         Ok(ExitCode::SUCCESS)

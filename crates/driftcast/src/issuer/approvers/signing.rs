@@ -27,7 +27,7 @@ pub struct Signing<'a> {
 
 impl Signing<'_> {
     /// Takes part in the signature, and leaves the last copy of the file in `proposal`.
-    pub fn run(mut self, proposal: &mut ReleaseProposal, key: Key, restart: bool, unsealed: bool) -> Result<()> {
+    pub fn run(mut self, proposal: &mut ReleaseProposal, key: Key, restart: bool) -> Result<()> {
         let mut lock = self.file.named(lock_file(self.file.path))?;
         *proposal = self.file.read_copy_of(proposal)?;
         if proposal.approved().is_ok() {
@@ -39,8 +39,8 @@ impl Signing<'_> {
         } else if let Some(parts) = diary.kept_for(proposal) {
             return self.put_back(&parts, proposal);
         }
-        let vote = if unsealed { Vote::unsealed } else { Vote::new };
-        let (vote, mut has_waited) = (self.file.named(vote(proposal, &key, self.share.clone(), &mut entropy))?, false);
+        let (vote, mut has_waited) =
+            (self.file.named(Vote::new(proposal, &key, self.share.clone(), &mut entropy))?, false);
         drop(key);
         loop {
             let progress = self.file.named(vote.enter(proposal))?;
