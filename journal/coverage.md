@@ -25,6 +25,26 @@ its memory went from 82.9 to 84.5 MB.
 Every acknowledgement first counted as having the release. With 200 real nodes and a 60 kB change, the count ran 72 points high, and ended 8 low because a wire's last report is sometimes left out.
 Telling of the last gap's end removed the second error. Gaps in the acknowledgement removed the first, which left 1 point (b8b80867). A first try at that asked whether the node needed symbols, and failed, since at that moment it wants no payload yet.
 
+## Counting only those that take a class
+
+A guest's gaps named only classes that it takes, so for any other it seemed to lack nothing, and the report [said 100% when no truck had the release](bugs/report-counted-trucks-that-do-not-take-the-class.md).
+A gateway of 0.2.0 refuses a frame with a fifth gap or a new field, so the answer had to fit in one gap: a class id and a 64-bit version. These options were weighed on paper.
+
+| Option | Why not |
+|---|---|
+| One gap for each class that is skipped, or taken | There is room for four, and real gaps need them. |
+| A bit for each known class, under a hash of that list, as for stages | A truck on a budget may never hear of a routine class. Its list then matches no gateway's, and it is unknown in every class for good. |
+| The filter that adverts have, with one bit for each class | A truck that takes one class of 64 would pass for a taker of one more, on average (computed). That is the same lie, less often. |
+| 64 linear equations, solved for the known classes | It is exact for any set, but a new class gets a random answer until the truck tells again. |
+| **Three bits for each class, and a salt that keeps out every other class that the truck knows** | It is used. A new class passes for about one truck in 10,000 that take one class (computed). |
+
+In the test with 64 classes, a salt is found for a truck that takes 1, 8 or 63 of them. None is for one that takes 32. That truck says so, and counts as unknown wherever the filter passes.
+
+At first each activation would have cost such a truck one more keepalive, since only empty gaps could be left to a current advert. The gateway now remembers the filter, and the truck knows that it does.
+
+On a radio the same filter would add about 15 bytes to a lone truck's beacon, which has about as many. A slow radio spaces beacons by their length, so trucks would find each other half as often for the sake of a report.
+So the answer is one bit for each entry of an inventory's page, and only in the adverts that are counted. A beacon that has no room for a page says nothing of it.
+
 ## What passers-by get wrong
 
 Two faults of the sample mattered more than the estimator. On seeds 1 and 2 of `day-real`, mending both took the mean error from 7.2 points to 3.4, and from 15.0 to 6.2 while a release was spreading. Their effects on the error were not measured apart.
@@ -59,7 +79,7 @@ Earlier releases' curves would make a steadier guess, but would hide a release t
 
 ## What is left
 
-- A thousand trucks give about 14 passes in five minutes, so one reading in mid-spread has a computed standard error of 13 points.
+- A thousand trucks give about 14 passes in five minutes, so one reading in mid-spread has a computed standard error of 13 points. No estimator mends that, so the report gives the range first, and the share after it.
 - The count of guests [trails the truth](bugs/gateway-counted-a-truck-before-activation.md) by up to 15 s at a crowded gateway.
 - A truck of 3f2bd40 that lacks one class can be unknown for routine releases of others.
 - A radio cannot tell whether any unit counts, so a device's adverts name its rejections in every fleet.

@@ -39,7 +39,7 @@ impl Node {
     /// An issuer's node tells only what it is.
     pub fn gaps(&self) -> Gaps {
         let sources = self.state.for_status();
-        Gaps::new(sources.catalog, sources.setbacks)
+        Gaps::new(sources.catalog, sources.setbacks, sources.config.classes.is_some())
     }
 
     fn time_ms(&self, now: Now) -> Option<i64> {

@@ -198,6 +198,38 @@ fn a_guest_is_counted_in_every_rollout_and_in_none_by_a_map_of_others() {
     assert!(later != right && later.iter().zip(&right).all(|(counts, right)| [*right, CURRENT].contains(counts)));
 }
 
+fn taking(signer: &Signer, classes: impl IntoIterator<Item = String>) -> Device {
+    let config = Config { classes: Some(classes.into_iter().map(|it| name(&it)).collect()), ..Config::default() };
+    Device::with_config(signer, 2, radio(1400), config)
+}
+
+#[test]
+fn a_passer_counts_only_in_the_classes_that_it_takes() {
+    let mut signer = Signer::new(1400, 0);
+    let [maps, list] = ["maps", "list"].map(|class| signer.whole(class, class.as_bytes(), true));
+    let truck = taking(&signer, ["maps".into()]).holding(&maps).holding(&list);
+    assert_eq!(counted(&signer, [&maps, &list], truck), [CURRENT, NOBODY]);
+}
+
+#[test]
+fn a_guest_never_counts_as_having_a_class_that_it_does_not_take() {
+    let mut signer = Signer::new(1400, 0);
+    let all = Vec::from_iter((0..64).map(|number| signer.whole(&format!("c{number}"), &noise(number, 20), true)));
+    let gateway = unit(&signer, &Vec::from_iter(&all));
+    for (taken, is_exact) in [(1, true), (8, true), (32, false), (63, true)] {
+        let truck = all.iter().fold(taking(&signer, (0..taken).map(|number| format!("c{number}"))), Device::holding);
+        let (mut claim, mut frame) = (Claim::default(), Vec::new());
+        truck.node.gaps().write(&mut frame);
+        claim.hear_digest(gateway.node.digests().unwrap(), truck.node.digest());
+        claim.hear_gaps(Gaps::take(&mut &frame[..]).unwrap());
+        let releases = gateway.node.coverage(gateway.now, &[(claim, 1)].into()).unwrap().releases;
+        for (number, release) in releases.iter().enumerate() {
+            let (counts, right) = (release.guests[0].counts, if number < taken { CURRENT } else { NOBODY });
+            assert!(counts == right || (!is_exact && counts == Counts { unknown: 1, ..NOBODY }), "{number} of {taken}");
+        }
+    }
+}
+
 #[test]
 fn an_issuer_counts_nothing() {
     let config = Config { classes: Some(Default::default()), ..Config::default() };

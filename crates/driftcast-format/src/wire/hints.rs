@@ -41,6 +41,10 @@ pub struct Advert {
     /// On a wire, the classes whose shortcut the sender would hold for others. It follows `stages`, or is left out if empty.
     #[serde(skip)]
     pub sought: ClassFilter,
+    /// On a radio, bit `i` is set if the sender does not take the class of the page's entry `i`. It follows `sought`, or is
+    /// left out if it is 0.
+    #[serde(skip)]
+    pub skipped: u64,
 }
 
 /// What a device in a rollout's audience has done with the staged release.
@@ -241,6 +245,12 @@ impl Advert {
     /// Whether `lacking` has room left, so that the sender has the urgent version of every other class.
     pub fn names_all_lacking(&self) -> bool {
         self.lacking.len() + usize::from(self.awaited.is_some()) < Self::MAX_LACKING
+    }
+
+    /// Whether its page says that the sender does not take a class.
+    pub fn skips(&self, class: ClassId) -> bool {
+        let mut entries = (0..u64::BITS).zip(self.inventory.iter().flat_map(|page| &page.newest));
+        entries.any(|(place, (id, _))| *id == class && self.skipped >> place & 1 == 1)
     }
 
     /// Whether the sender was alone when it drew its nonce, so that it is new to whoever has not heard that nonce.

@@ -111,6 +111,7 @@ impl<'a> Part<'a> {
                             rejected: encoding::take(&mut body).unwrap_or(0),
                             stages: encoding::take(&mut body).unwrap_or_default(),
                             sought: encoding::take(&mut body).unwrap_or_default(),
+                            skipped: encoding::take(&mut body).unwrap_or(0),
                             ..advert
                         })
                     }),
@@ -167,6 +168,9 @@ impl Advert {
     /// Appends the part to a frame.
     pub fn write(&self, out: &mut Vec<u8>) {
         match (self.crowd, self.awaited) {
+            (crowd, awaited) if self.skipped != 0 => {
+                write_part(out, ADVERT, &(self, crowd, awaited, self.rejected, self.stages, self.sought, self.skipped))
+            }
             (crowd, awaited) if self.sought != ClassFilter::NONE => {
                 write_part(out, ADVERT, &(self, crowd, awaited, self.rejected, self.stages, self.sought))
             }

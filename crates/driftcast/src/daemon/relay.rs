@@ -51,6 +51,8 @@ pub struct Relay {
     network_changed: bool,
     /// How many ticks have passed with no job.
     idle_ticks: u64,
+    /// See [`Coverage::run`].
+    run: u64,
 }
 
 impl Relay {
@@ -77,6 +79,7 @@ impl Relay {
             next_tick: Uptime(0),
             network_changed: false,
             idle_ticks: 0,
+            run: fastrand::u64(..),
         }
     }
 
@@ -215,7 +218,8 @@ impl Relay {
     }
 
     pub fn coverage(&self, now: Now) -> Option<Coverage> {
-        self.node.coverage(now, &link::claims(&self.links))
+        let coverage = self.node.coverage(now, &link::claims(&self.links))?;
+        Some(Coverage { run: Some(format!("{:016x}", self.run)), ..coverage })
     }
 
     /// Closes the links, and saves what is only in memory. It has no time limit for the disk, and waits only briefly

@@ -56,6 +56,6 @@ fn guests_at(source: &Coverage, release: &ReleaseCoverage, at_s: u32) -> Counts 
     match earlier.last() {
         Some(point) => point.counts,
         None if source.counted_s >= release.age_s => Counts { behind: first, ..Counts::default() },
-        None => Counts { unknown: first.max(source.guests), ..Counts::default() },
+        None => Counts { unknown: first.max(source.takers(&release.class)), ..Counts::default() },
     }
 }

@@ -18,6 +18,8 @@ pub struct Moment {
     pub share: f64,
     pub low: f64,
     pub high: f64,
+    #[serde(skip)]
+    pub is_sample: bool,
 }
 
 impl Moment {
@@ -31,7 +33,7 @@ impl Moment {
         let sample = Some(counts.total()).filter(|total| *total > 0)?;
         let [share, high] =
             [0, counts.unknown].map(|more| (f64::from(counts.current) + f64::from(more)) / sample as f64);
-        Some(Self { age_s, counts, sample, share, low: share, high })
+        Some(Self { age_s, counts, sample, share, low: share, high, is_sample: false })
     }
 
     /// Widens the range by Wilson's score interval.
@@ -42,6 +44,11 @@ impl Moment {
             let spread = z * ((share * (1.0 - share) + pull / 4.0) / size).sqrt();
             (share + pull / 2.0 + spread) / (1.0 + pull)
         };
-        Some(Self { low: bound(all.low, -Z).clamp(0.0, all.low), high: bound(all.high, Z).clamp(all.high, 1.0), ..all })
+        Some(Self {
+            low: bound(all.low, -Z).clamp(0.0, all.low),
+            high: bound(all.high, Z).clamp(all.high, 1.0),
+            is_sample: true,
+            ..all
+        })
     }
 }

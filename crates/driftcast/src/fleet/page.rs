@@ -7,7 +7,7 @@ use super::chart::chart;
 use super::estimate::Estimate;
 use super::moment::{GOAL, Moment};
 use super::report::{ReleaseReport, Report};
-use super::words::{self, number, percent};
+use super::words::{self, number};
 use crate::words::span;
 
 /// Further warnings are only in the table of sources, so that the figures stay on the first screen.
@@ -95,9 +95,10 @@ fn panel(title: &str, sample: &str, estimate: Option<&Estimate>, from_s: u32, ag
         div {
             h3 { (title) }
             @if let Some(estimate @ &Estimate { latest, .. }) = estimate {
+                @let (first, second) = words::figures(latest);
                 p {
-                    strong class=(tone(latest)) { (percent(latest.share)) } " of " (number(latest.sample)) " " (sample)
-                    @if let Some(range) = words::range(latest) { span.muted { " · range " (range) } }
+                    strong class=(tone(latest)) { (first) } " of " (number(latest.sample)) " " (sample)
+                    @if let Some(second) = second { span.muted { " · " (second) } }
                     @if let Some(as_of) = words::as_of(latest, age_s) { b { " · " (as_of) } }
                 }
                 (bar(&kinds(latest.counts)))
@@ -180,7 +181,7 @@ fn cell(estimate: Option<&Estimate>) -> Markup {
     let Some(&Estimate { latest, .. }) = estimate else { return html! { span.muted { "none counted" } } };
     html! {
         span {
-            b class=(tone(latest)) { (percent(latest.share)) } " of " (number(latest.sample))
+            b class=(tone(latest)) { (words::figures(latest).0) } " of " (number(latest.sample))
             @if latest.counts.rejected > 0 { b.bad { " · " (number(latest.counts.rejected)) " rejected" } }
             (bar(&kinds(latest.counts)))
         }

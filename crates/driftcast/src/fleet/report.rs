@@ -24,8 +24,8 @@ const CAVEATS: [&str; 6] = [
     "Trucks that no source has heard are unknown. They are in no figure here, and are the likeliest to be behind.",
     "The counts are what devices say, unsigned. A liar can skew them either way.",
     "A release that no source has heard of is shown only if the file given with --trust lists it.",
-    "Connected trucks are counted once at each gateway that they use. One that has gone is counted for about five more minutes.",
-    "A connected truck can take 20 s to show that a release is active. One with an older program counts once it has received it.",
+    "Connected trucks that take the class are counted once at each gateway that they use. One that has gone is counted for about five more minutes.",
+    "A connected truck can take 20 s to show that a release is active. One that runs 0.2.0 counts even in a class that it does not take.",
     "Passers-by are a sample, in which trucks that drive more weigh more. Their ranges allow only for chance.",
 ];
 
@@ -77,7 +77,8 @@ pub struct ReleaseReport {
 
 impl Report {
     /// Counts the sources of the trust file's fleet, or else of the one that has the most. In a tie, the first named decides.
-    pub fn join(answers: Vec<Answer>, trust: Option<&TrustFile>) -> Self {
+    pub fn join(mut answers: Vec<Answer>, trust: Option<&TrustFile>) -> Self {
+        leave_out_repeats(&mut answers);
         let fleet = trust.map(|file| file.trust.fleet().to_string());
         let all = || answers.iter().filter_map(|(_, answer)| answer.as_ref().ok());
         let commonest = || all().rev().max_by_key(|it| all().filter(|other| other.fleet == it.fleet).count());
@@ -212,6 +213,26 @@ impl ReleaseReport {
     }
 }
 
+/// Of the answers from one run of a gateway, only the latest counts.
+fn leave_out_repeats(answers: &mut [Answer]) {
+    let mut latest = BTreeMap::new();
+    for (place, (name, answer)) in answers.iter().enumerate() {
+        if let Ok(Coverage { run: Some(run), counted_s, .. }) = answer {
+            let own = (*counted_s, Reverse(place), name.clone());
+            latest
+                .entry(run.clone())
+                .and_modify(|best: &mut (_, _, _)| *best = own.clone().max(best.clone()))
+                .or_insert(own);
+        }
+    }
+    for (place, (_, answer)) in answers.iter_mut().enumerate() {
+        let kept = answer.as_ref().ok().and_then(|source| latest.get(source.run.as_ref()?));
+        if let Some((_, _, name)) = kept.filter(|(_, kept, _)| kept.0 != place) {
+            *answer = Err(anyhow::anyhow!("it is the same gateway as {name}"));
+        }
+    }
+}
+
 /// The lowest version that may include `release`, among the `later` ones of all sources. What follows a release that
 /// overlooks it lacks it too, until one joins the two sides.
 fn heirs_from(later: &[&ReleaseCoverage], release: &ReleaseCoverage) -> Version {
@@ -226,13 +247,14 @@ fn heirs_from(later: &[&ReleaseCoverage], release: &ReleaseCoverage) -> Version 
 /// heard of it they are behind, since one that had it would have brought it.
 fn inferred_guests(source: &Coverage, release: &ReleaseCoverage, heirs_from: Version) -> Counts {
     let later = Vec::from_iter(source.releases.iter().filter(|it| it.reaches(release)));
+    let takers = source.takers(&release.class);
     if has_not_heard(source, release) {
-        return Counts { behind: source.guests, ..Counts::default() };
+        return Counts { behind: takers, ..Counts::default() };
     }
     let may_be_heir = |it: &ReleaseCoverage| it.version > release.version && it.version >= heirs_from;
     let heirs = later.iter().rev().take_while(|it| may_be_heir(it) && !it.leaves_out(release));
     let current = heirs.last().and_then(|first| first.guests.last()).map_or(0, |point| point.counts.current);
-    Counts { current, unknown: source.guests.saturating_sub(current), ..Counts::default() }
+    Counts { current, unknown: takers.saturating_sub(current), ..Counts::default() }
 }
 
 /// A source that lists nothing of a retired class may well know of its end, since an earlier program lists no retirement.

@@ -21,7 +21,7 @@ pub fn releases(counted: &[&Coverage], file: Option<&TrustFile>) -> Coverage {
     let urgent_inside = |later| urgent_inside(later).filter(|it| !brought.contains(&(it.class.clone(), it.version)));
     let inside = Vec::from_iter(releases.iter().filter_map(urgent_inside));
     let mut by_urgent = Vec::from_iter(heard());
-    // A repeat's age may count from when it was heard, so the release with the truest age dates the urgent version.
+    // A gateway of 0.2.0 counts a repeat's age from when it heard it, so the release with the truest age dates the urgent version.
     by_urgent.sort_by_key(|it| (it.urgent, it.issued_unix_s.saturating_add(it.age_s.into())));
     let latest = BTreeMap::from_iter(by_urgent.into_iter().map(|it| (&it.class, it)));
     releases.extend(Vec::from_iter(inside.into_iter().chain(latest.into_values().filter_map(urgent_inside))));

@@ -23,10 +23,15 @@ pub fn number(count: impl Into<u64>) -> String {
     }
 }
 
-/// `None` if there is no doubt.
-pub fn range(moment: Moment) -> Option<String> {
-    let [low, high] = [moment.low, moment.high].map(percent);
-    (low != high).then(|| format!("{low} to {high}"))
+/// The figure to show first, and the one to give after it, if there is a doubt. A count is surely as high as its share, but
+/// a sample's share can be far off either way, so that leads with its range.
+pub fn figures(moment: Moment) -> (String, Option<String>) {
+    let [share, low, high] = [moment.share, moment.low, moment.high].map(percent);
+    match moment.is_sample {
+        _ if low == high => (share, None),
+        true => (format!("{low} to {high}"), Some(format!("{share} in the sample"))),
+        false => (share, Some(format!("{low} to {high}"))),
+    }
 }
 
 pub fn time_to_99(estimate: &Estimate) -> String {
@@ -101,9 +106,9 @@ pub fn as_of(moment: Moment, age_s: u32) -> Option<String> {
 }
 
 fn line(estimate: &Estimate, age_s: u32) -> String {
-    let Moment { share, sample, counts, .. } = estimate.latest;
-    let range = range(estimate.latest).map(|range| format!(" ({range})")).unwrap_or_default();
-    let (share, sample, rejected) = (percent(share), number(sample), number(counts.rejected));
+    let (Moment { sample, counts, .. }, (first, second)) = (estimate.latest, figures(estimate.latest));
+    let second = second.map(|second| format!(" ({second})")).unwrap_or_default();
+    let (sample, rejected) = (number(sample), number(counts.rejected));
     let as_of = as_of(estimate.latest, age_s).map(|as_of| format!(", {as_of}")).unwrap_or_default();
-    format!("{share}{range} of {sample} have it, {rejected} rejected it{as_of}; time to 99%: {}", time_to_99(estimate))
+    format!("{first}{second} of {sample} have it, {rejected} rejected it{as_of}; time to 99%: {}", time_to_99(estimate))
 }

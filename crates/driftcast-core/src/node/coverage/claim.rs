@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 
 use super::counts::{ReleaseCoverage, Stance};
+use super::taken::Taken;
 use super::uptake::{self, Spot};
 use crate::node::catalog::{Catalog, Class};
 use crate::node::plan::Setbacks;
@@ -76,6 +77,16 @@ impl Gap {
         Self { class: map, active: Some(Version(bits)), rejected: IN_STAGE }
     }
 
+    /// A gateway that knows no such filter takes it for a stage too.
+    fn of_taken(Taken { salt, bits }: Taken) -> Self {
+        Self::of_map((ClassId([0, 0, 0, salt]), bits))
+    }
+
+    fn taken(&self) -> Option<Taken> {
+        let [0, 0, 0, salt] = self.class.0 else { return None };
+        self.active.filter(|_| self.is_only_stage()).map(|bits| Taken { salt, bits: bits.0 })
+    }
+
     fn is_only_stage(&self) -> bool {
         self.rejected == IN_STAGE
     }
@@ -125,6 +136,7 @@ enum Rest {
 /// The order in which gaps are named.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Weight {
+    Taken,
     LacksUrgent,
     RejectsGeneral,
     Map,
@@ -152,7 +164,7 @@ impl Weight {
         match self {
             Self::LacksUrgent => Rest::Unknown,
             Self::RejectsGeneral | Self::LacksGeneral => Rest::UrgentVersions,
-            Self::Map | Self::RejectsStaged | Self::LacksStaged | Self::OnlyStage => Rest::Newest,
+            Self::Taken | Self::Map | Self::RejectsStaged | Self::LacksStaged | Self::OnlyStage => Rest::Newest,
         }
     }
 }
@@ -165,13 +177,15 @@ pub struct Gaps {
 }
 
 impl Gaps {
-    /// A device that is in a stage, and cannot name every rollout that it knows, puts maps among its gaps.
-    pub(in crate::node) fn new(catalog: &Catalog, setbacks: &Setbacks) -> Self {
+    /// A device that is in a stage, and cannot name every rollout that it knows, puts maps among its gaps. One that
+    /// `picks` its classes says which.
+    pub(in crate::node) fn new(catalog: &Catalog, setbacks: &Setbacks, picks: bool) -> Self {
         if catalog.is_issuers {
             return Self { named: vec![ISSUER], rest: Rest::Newest };
         }
         let weighed = |class| Gap::of_class(class, setbacks).map(|gap| (Weight::of(&gap, class), gap));
         let mut all = Vec::from_iter(catalog.classes.values().filter_map(weighed));
+        all.extend(picks.then(|| (Weight::Taken, Gap::of_taken(Taken::new(catalog)))));
         all.sort_unstable();
         if let Some(named) = all.get(..MAX_GAPS) {
             let is_unnamed = |id: &ClassId| !named.iter().any(|(_, gap)| gap.is_of(*id));
@@ -186,9 +200,15 @@ impl Gaps {
         Self { named: all.into_iter().take(MAX_GAPS).map(|(_, gap)| gap).collect(), rest }
     }
 
-    /// Whether there is nothing to tell: the device is [current](Self::is_current), and in no stage.
+    /// Whether there is nothing to tell: the device is [current](Self::is_current), in no stage, and takes every class.
     pub fn is_empty(&self) -> bool {
         self.named.is_empty() && self.rest == Rest::Newest
+    }
+
+    /// All that they say of the classes that the device takes, which a gateway remembers. A device with just these gaps is
+    /// [current](Self::is_current), and in no stage.
+    pub fn lasting(&self) -> Self {
+        Self { named: self.named.iter().copied().filter(|gap| gap.taken().is_some()).collect(), rest: Rest::Newest }
     }
 
     /// Whether every release that the device knows and may activate is active.
@@ -263,6 +283,8 @@ pub struct Claim {
     /// The serial of its digest of urgent versions, where that is higher. A spent budget pays for no other statements.
     urgent_serial: u32,
     gaps: Gaps,
+    /// Set if it has said that it takes only some classes.
+    taken: Option<Taken>,
     /// Whether it has told its gaps, and so will tell of any change.
     has_told: bool,
     /// Whether the gaps were since inferred from an advert.
@@ -287,6 +309,10 @@ impl Claim {
     /// Takes the gaps that a guest has told.
     pub fn hear_gaps(&mut self, gaps: Gaps) {
         self.is_issuers = gaps.is_issuers();
+        // A probe's gaps say nothing.
+        if gaps != Gaps::default() {
+            self.taken = gaps.named.iter().find_map(Gap::taken);
+        }
         (self.gaps, self.has_told, self.is_inferred) = (gaps, true, false);
     }
 
@@ -327,6 +353,11 @@ impl Claim {
         } else if !adds_nothing {
             (self.gaps, self.is_inferred) = (self.gaps.after(advert), true);
         }
+    }
+
+    /// Whether the guest takes a class. `None` if it has not said enough.
+    pub(super) fn takes(&self, class: ClassId) -> Option<bool> {
+        self.taken.map_or(Some(true), |taken| taken.has(class))
     }
 
     /// The guest's uptake of the staged release of `release`, or `None` if it has not said enough. For `serials`, see

@@ -17,6 +17,9 @@ const LEAST_WINDOW_S: u32 = 300;
 pub struct Coverage {
     /// [`Self::FORMAT`].
     pub format: u32,
+    /// Random, and drawn by the driver for each run, so that a source which is given under two names is counted once.
+    #[serde(default)]
+    pub run: Option<String>,
     /// The fleet's id.
     pub fleet: String,
     /// How long the node has been counting.
@@ -39,6 +42,12 @@ pub struct Coverage {
 impl Coverage {
     /// It is raised when a field changes its meaning.
     pub const FORMAT: u32 = 1;
+
+    /// How many of the guests take a class. Any may, if no release of it is counted.
+    pub fn takers(&self, class: &ClassName) -> u32 {
+        let present = self.releases.iter().rfind(|it| it.class == *class).and_then(|it| it.guests.last());
+        present.map_or(self.guests, |point| point.counts.total().try_into().unwrap_or(u32::MAX))
+    }
 }
 
 /// What one node has counted of one release.
@@ -64,7 +73,7 @@ pub struct ReleaseCoverage {
     pub joins: bool,
     /// Its signed time of issue.
     pub issued_unix_s: u64,
-    /// The time since then. The repeat of a decision that the node was already counting counts from when it was heard.
+    /// The time since then.
     pub age_s: u32,
     /// Whether its age counts from when it was heard only because the node's clock was unknown or slow.
     #[serde(default)]
@@ -166,7 +175,7 @@ impl Point {
     }
 }
 
-/// How many devices stand each way towards a release.
+/// How many of the devices that take a class stand each way towards one of its releases.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counts {
     /// They have it, or a later release of its class.

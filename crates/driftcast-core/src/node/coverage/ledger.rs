@@ -58,9 +58,7 @@ struct Entry {
 impl Entry {
     /// `last` is the entry before it in its class.
     fn new(release: &Release, last: Option<&Self>, serial: u32, heard_at: Uptime, time_ms: Option<i64>) -> Self {
-        let is_repeat = last.is_some_and(|last| last.decision == release.decision() && last.serials.0 < serial);
-        let since_issue_ms = time_ms.and_then(|time_ms| u64::try_from(time_ms - release.issued.unix_ms()).ok());
-        let age_ms = if is_repeat { Some(0) } else { since_issue_ms };
+        let age_ms = time_ms.and_then(|time_ms| u64::try_from(time_ms - release.issued.unix_ms()).ok());
         let heard_us = age_ms.unwrap_or(0).saturating_mul(1_000);
         let mut counted = ReleaseCoverage { is_undated: age_ms.is_none(), ..ReleaseCoverage::new(release) };
         // The urgent version of a halt may lie below its parent, which then shows that the halt brought it.
@@ -68,6 +66,10 @@ impl Entry {
             let is_parent = matches!(release.lineage.replaces.as_deref(), Some([it]) if it.version == last.decision);
             is_parent && release.repeats.is_none() && last.counted.urgent < release.urgent
         });
+        // A repeat has the date of the decision that it signs again, so its curve starts with that one's.
+        let step_s = Point::step((heard_us / 1_000_000).try_into().unwrap_or(u32::MAX)).start;
+        let repeated = last.filter(|last| last.decision == release.decision());
+        counted.guests.extend(repeated.iter().flat_map(|it| &it.counted.guests).filter(|point| point.age_s < step_s));
         Self {
             counted,
             class: release.class.id(),
@@ -115,6 +117,11 @@ impl Entry {
     /// The guests' point just now, unless their counts are what they last were.
     fn guests(&self, now: Uptime, claims: &BTreeMap<Claim, u32>) -> Option<Point> {
         let add = |counts: Counts, (claim, guests): (&Claim, &u32)| {
+            match claim.takes(self.class) {
+                Some(true) => {}
+                Some(false) => return counts,
+                None => return counts.with(Stance::Unknown, *guests),
+            }
             let counts = counts.with(self.stance_of(claim), *guests);
             let uptake = claim.uptake(&self.counted, self.class, self.spot, self.serials);
             uptake.map_or(counts, |it| counts.with_uptake(it, *guests))
@@ -197,7 +204,7 @@ impl Ledger {
         claim.hear_advert(&self.digests, advert);
         for entry in &mut self.entries {
             let stance = match &advert.inventory {
-                Some(page) if page.covers(entry.class) => entry.stance_on(advert, page),
+                Some(page) if page.covers(entry.class) && !advert.skips(entry.class) => entry.stance_on(advert, page),
                 Some(_) => continue,
                 None => entry.stance_of(&claim),
             };
@@ -236,6 +243,7 @@ impl Ledger {
         let unreleased = catalog.classes.values().filter(|class| class.newest.is_none());
         Coverage {
             format: Coverage::FORMAT,
+            run: None,
             fleet: catalog.trust.fleet().to_string(),
             counted_s: (now.since(self.began) / 1_000_000) as u32,
             counted_unix_s: time_ms.and_then(|time_ms| u64::try_from(time_ms / 1_000).ok()),

@@ -3,6 +3,7 @@
 mod claim;
 mod counts;
 mod ledger;
+mod taken;
 mod uptake;
 
 pub use self::claim::{Claim, Digests, Gaps};

@@ -65,6 +65,12 @@ impl<'a> View<'a> {
         page.newest.iter().rev().fold(0, |bits, entry| bits << 1 | u64::from(self.setbacks.is_rejected(entry)))
     }
 
+    /// One bit for each entry of the page whose class this device does not take.
+    pub fn skipped_on(&self, page: &Inventory) -> u64 {
+        let is_skipped = |id| self.catalog.classes.get(id).is_some_and(|class| !class.takes);
+        page.newest.iter().rev().fold(0, |bits, (id, _)| bits << 1 | u64::from(is_skipped(id)))
+    }
+
     /// Whether only an advert can draw some revocation, since the device has nothing to request that would bring it.
     pub fn needs_shortcut(&self) -> bool {
         self.catalog.classes.values().any(|class| class.work.needs_shortcut)

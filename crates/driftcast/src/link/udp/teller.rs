@@ -12,11 +12,14 @@ pub struct Teller {
     heard: Option<Gaps>,
     /// What the last keepalive told, until that is answered.
     sent: Option<Gaps>,
+    /// What the gateway has last heard of the classes that the node takes.
+    lasting: Option<Gaps>,
 }
 
 impl Teller {
     /// A question that follows an answer waits for the next keepalive, so no gateway can draw them without end.
     pub fn hear_reply(&mut self, asks: bool) {
+        self.lasting = self.sent.as_ref().map(Gaps::lasting).or(self.lasting.take().filter(|_| !asks));
         self.heard = self.sent.take().or(self.heard.take().filter(|_| !asks));
         (self.is_counted, self.is_owed) = (self.is_counted || asks, self.is_owed || asks);
     }
@@ -48,7 +51,8 @@ impl Teller {
     pub fn note_frame(&mut self, frame: &[u8], gaps: impl FnOnce() -> Gaps) {
         let Some(Part::Advert(advert)) = self.is_counted.then(|| parts(frame).nth(1)).flatten() else { return };
         if advert.is_current != self.sent.as_ref().or(self.heard.as_ref()).is_some_and(Gaps::is_current) {
-            (self.sent, self.heard) = (None, advert.is_current.then(gaps).filter(Gaps::is_empty));
+            let is_implied = |gaps: &Gaps| gaps.is_empty() || self.lasting.as_ref() == Some(gaps);
+            (self.sent, self.heard) = (None, advert.is_current.then(gaps).filter(is_implied));
             // The advert may be lost.
             self.is_owed = advert.is_current;
         }

@@ -116,7 +116,12 @@ fn a_retirement_is_counted_and_a_rotation_leaves_no_class_without_a_release() {
         let latest = printed.parse::<Value>().unwrap()["releases"][0].take();
         assert_eq!(latest["retires"], true);
         wait_for_guests(&[api], latest["version"].as_u64().unwrap(), [1, 1, 0]);
-        assert_eq!(report(&[format!("http://{api}")])["unreleased"], json!([]));
+        let asked_s = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+        let counted = report(&[format!("http://{api}")]);
+        assert_eq!(counted["unreleased"], json!([]));
+        let [issued_s, age_s] = ["issued_unix_s", "age_s"].map(|name| counted["releases"][0][name].as_u64().unwrap());
+        assert!(issued_s + age_s >= asked_s - 1, "a repeat is as old as its decision");
+        std::thread::sleep(std::time::Duration::from_secs(2));
     }
 }
 
@@ -126,6 +131,26 @@ fn a_revocation_that_sources_know_only_inside_a_later_release_has_a_row() {
     (source["releases"][0]["is_urgent"], source["releases"][0]["urgent"]) = (false.into(), 3.into());
     let row = report(&[serve(200, source)])["releases"][1].take();
     assert_eq!([&row["version"], &row["guests"]["current"], &row["guests"]["unknown"]], [3, 60, 40]);
+}
+
+#[test]
+fn of_two_counts_from_one_run_of_a_gateway_only_the_later_is_used() {
+    let sources = [(100, 1), (200, 2)].map(|(counted_s, current)| {
+        let mut source = counts(5, &[point(0, current, 0, 0)], &[]);
+        (source["run"], source["counted_s"]) = ("ab".into(), counted_s.into());
+        serve(200, source)
+    });
+    let report = report(&sources);
+    assert_eq!(report["releases"][0]["guests"]["sample"], 2);
+    assert!(report["sources"][0]["problem"].as_str().unwrap().starts_with("it is the same gateway as http"));
+}
+
+#[test]
+fn the_passers_estimate_leads_with_its_range() {
+    let source = serve(200, counts(5, &[point(0, 60, 40, 0)], &[point(960, 7, 7, 0)]));
+    let summary = succeeds(&mut command(&[source]));
+    assert!(summary.contains("connected:  60% of 100 have it"), "{summary}");
+    assert!(summary.contains("passers-by: 26% to 73% (50% in the sample) of 14 have it"), "{summary}");
 }
 
 fn point(age_s: u32, current: u32, behind: u32, rejected: u32) -> Value {

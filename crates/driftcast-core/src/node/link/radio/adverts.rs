@@ -215,6 +215,8 @@ impl Adverts {
                 let number = self.pages.take(advert::pages(view.catalog, timing.config.mtu));
                 let page = advert::page(view, timing.config.mtu, number);
                 advert.stages = view.stages_on(&page);
+                // Only arrivals are counted, so no other advert pays for this.
+                advert.skipped = if advert.is_arrival() { view.skipped_on(&page) } else { 0 };
                 (advert.rejected, advert.inventory) = (view.rejected_on(&page), Some(page));
             }
             self.is_shown = false;
@@ -229,7 +231,7 @@ impl Adverts {
             // The inventory saves a round trip when somebody comes, but a slow link cannot spare the airtime.
             if timing.lone_gap_us(out.len()) > timing.beacon_us && detail != Detail::Page {
                 out.clear();
-                Advert { inventory: None, rejected: 0, stages: Default::default(), ..advert }.write(out);
+                Advert { inventory: None, rejected: 0, stages: Default::default(), skipped: 0, ..advert }.write(out);
             }
             let least_us = if timers.is_on_battery { BATTERY_BEACON_US } else { 0 };
             self.beacon_gap_us = timing.lone_gap_us(out.len()).max(least_us);
