@@ -78,6 +78,18 @@ const LOCKED_SHARE: f64 = 0.4;
 /// much of the refill.
 const NEEDY_REFILL_SHARE: f64 = 0.35;
 
+/// The circumstances in which a meter starts.
+#[derive(Clone, Copy, Debug)]
+pub struct Start {
+    /// The clocks' first reading.
+    pub now: Now,
+    /// The machine's boot. Within one boot the uptime tells how long the driver was stopped.
+    pub boot_id: Option<u64>,
+    /// Whether the link is an *uplink*, by which a device fetches from a peer that it has named. Restarts, reports and
+    /// other classes' revocations cannot spend the last of its reserve.
+    pub is_uplink: bool,
+}
+
 /// What a link may still spend.
 #[derive(Clone, Debug)]
 pub struct Meter {
@@ -110,8 +122,10 @@ pub struct Meter {
     /// How much of the time that the driver was stopped may still be credited, once the wall clock reveals it.
     stop_credit_ms: i64,
     boot_id: Option<u64>,
-    /// Whether the wall clock ran all through the stop, so that its first reading told how long that was.
+    /// Whether the machine ran all through the stop, and has a date. The wall clock's steps then need a witness.
     is_stop_timed: bool,
+    /// How far such steps have moved `wall_ms` without one.
+    unproven_ms: i64,
     /// The least room that each bucket has had since the start. The time before it could have refilled no more.
     stop_room_bytes: [f64; 4],
     history: History,
@@ -160,6 +174,13 @@ impl Meter {
     /// `frame_bytes` is the cost of the link's largest frame. A link that has never been used starts from
     /// `Saved::default()`.
     pub fn new(bytes_per_day: u64, frame_bytes: usize, saved: Saved, now: Now) -> Self {
+        Self::resume(bytes_per_day, frame_bytes, saved, Start { now, boot_id: None, is_uplink: false })
+    }
+
+    /// [`Self::new`] for a driver that knows more of its start.
+    pub fn resume(bytes_per_day: u64, frame_bytes: usize, saved: Saved, start: Start) -> Self {
+        let Start { now, boot_id, is_uplink } = start;
+        let is_same_boot = boot_id.is_some() && boot_id == saved.boot_id;
         let day = bytes_per_day as f64;
         let hours = saved.hours_or_worst(day);
         let mut meter = Self {
@@ -182,8 +203,9 @@ impl Meter {
             wall_ms: saved.wall_ms,
             behind_ms: saved.behind_ms,
             stop_credit_ms: MOST_STOPPED_MS,
-            boot_id: saved.boot_id,
-            is_stop_timed: false,
+            boot_id,
+            is_stop_timed: is_same_boot && now.wall_ms >= EARLIEST_WALL_MS,
+            unproven_ms: 0,
             stop_room_bytes: saved.deficits.map(|deficit| deficit as f64),
             history: History::new(hours),
             advances: Advances::default(),
@@ -198,18 +220,15 @@ impl Meter {
         meter.advances.follows_crash = saved.is_ahead;
         meter.fit(frame_bytes);
         meter.move_debts();
-        meter.advance(now);
-        meter
-    }
-
-    /// [`Self::new`] for an *uplink*, by which a device fetches from a peer that it has named. Restarts, reports and
-    /// other classes' revocations cannot spend the last of its reserve.
-    pub fn of_uplink(bytes_per_day: u64, frame_bytes: usize, saved: Saved, now: Now) -> Self {
-        let deficit = saved.locked_deficit as f64;
-        let mut meter = Self::new(bytes_per_day, frame_bytes, saved, Now { wall_ms: 0, ..now });
         // An earlier program locked nothing. A frame's overdraft is still owed, or each restart would unlock another.
         let held_bytes = meter.levels[RESERVE] + meter.share.bytes as f64 + meter.frame_bytes;
-        meter.locked_bytes = Some((meter.locked_depth() - deficit).min(held_bytes).max(0.0));
+        let locked_bytes = (meter.locked_depth() - saved.locked_deficit as f64).min(held_bytes).max(0.0);
+        meter.locked_bytes = is_uplink.then_some(locked_bytes);
+        if let Some(then_ms) = saved.uptime_ms.filter(|_| is_same_boot) {
+            let stopped_ms = (now.uptime.0 / 1_000).saturating_sub(then_ms) as i64;
+            meter.credit_stop(stopped_ms);
+            meter.move_marks(stopped_ms);
+        }
         meter.advance(now);
         meter
     }
@@ -236,34 +255,33 @@ impl Meter {
         self.refill_bytes_per_day = refill.max(self.bytes_per_day / 4.0);
     }
 
-    /// Takes the machine's boot, at the start. Only a machine that was off can have a clock that missed the stop.
-    pub fn note_boot(&mut self, id: Option<u64>, now: Now) {
-        let is_same = std::mem::replace(&mut self.boot_id, id) == id && id.is_some();
-        self.is_stop_timed = is_same && now.wall_ms >= EARLIEST_WALL_MS;
-    }
-
     /// Refills up to `now`. Call it before anything else, and every second or so while [`Self::is_holding_back`].
     ///
-    /// Uptime drives the refill. Only the wall clock knows how long the driver was stopped, and it may be set long
+    /// Uptime drives the refill. Only the wall clock knows how long the machine was off, and it may be set long
     /// after the start, so its forward steps count too: until it is trusted, for two days in all, and only
-    /// against what was spent before the start.
+    /// against what was spent before the start. After a restart within one boot, they count only as far as a time
+    /// service or a signed date bears them out.
     pub fn advance(&mut self, now: Now) {
         let elapsed_ms = now.uptime.since(self.refilled_to) / 1_000;
         self.refilled_to = self.refilled_to + elapsed_ms * 1_000;
         self.history.pass(elapsed_ms);
-        self.count_time(elapsed_ms as i64, ANY);
+        self.move_marks(elapsed_ms as i64);
+        self.refill(elapsed_ms as f64 * 1e3, ANY);
         if now.wall_ms < EARLIEST_WALL_MS {
             return;
         }
         let is_behind = self.wall_ms.is_some_and(|wall_ms| wall_ms.saturating_sub(now.wall_ms) > MOST_STOPPED_MS);
         let expected_ms = if is_behind { self.behind_ms } else { self.wall_ms };
-        let most_ms = if self.is_stop_timed && !now.wall_trusted { 0 } else { self.stop_credit_ms };
-        let stopped_ms = now.wall_ms.saturating_sub(expected_ms.unwrap_or(now.wall_ms)).clamp(0, most_ms);
+        let stopped_ms = now.wall_ms.saturating_sub(expected_ms.unwrap_or(now.wall_ms)).clamp(0, self.stop_credit_ms);
         self.stop_credit_ms -= stopped_ms;
-        self.history.pass_stopped(stopped_ms as u64);
-        self.count_time(stopped_ms, self.stop_room_bytes);
+        self.move_marks(stopped_ms);
+        match self.is_stop_timed {
+            true => self.unproven_ms += stopped_ms,
+            false => self.credit_stop(stopped_ms),
+        }
         if now.wall_trusted {
-            (self.wall_ms, self.behind_ms, self.stop_credit_ms) = (Some(now.wall_ms), None, 0);
+            self.witness(now.wall_ms);
+            (self.wall_ms, self.behind_ms, self.stop_credit_ms, self.unproven_ms) = (Some(now.wall_ms), None, 0, 0);
         } else {
             // A clock that is behind must not earn the same time again when it is put right.
             let mark_ms = if is_behind { &mut self.behind_ms } else { &mut self.wall_ms };
@@ -271,14 +289,29 @@ impl Meter {
         }
     }
 
-    fn count_time(&mut self, elapsed_ms: i64, most_bytes: [f64; 4]) {
-        self.wall_ms.iter_mut().chain(&mut self.behind_ms).for_each(|ms| *ms = ms.saturating_add(elapsed_ms));
-        self.refill(elapsed_ms as f64 * 1e3, most_bytes);
+    fn move_marks(&mut self, by_ms: i64) {
+        self.wall_ms.iter_mut().chain(&mut self.behind_ms).for_each(|ms| *ms = ms.saturating_add(by_ms));
+    }
+
+    fn credit_stop(&mut self, stopped_ms: i64) {
+        self.history.pass_stopped(stopped_ms as u64);
+        self.refill(stopped_ms as f64 * 1e3, self.stop_room_bytes);
+    }
+
+    /// Credits as much of the unproven steps as lies before a date that has surely come.
+    fn witness(&mut self, date_ms: i64) {
+        let proven_ms = self.unproven_ms - self.wall_ms.unwrap_or(0).saturating_sub(date_ms).clamp(0, self.unproven_ms);
+        self.unproven_ms -= proven_ms;
+        self.credit_stop(proven_ms);
     }
 
     /// Opens a share of the sealed bucket if the node has verified a new root or urgent version, and makes any advance
     /// that is due.
     pub fn follow(&mut self, node: &Node) {
+        if self.unproven_ms > 0 {
+            let dates = node.newest_releases().map(|release| release.issued);
+            self.witness(dates.fold(node.signed_time(), Ord::max).unix_ms());
+        }
         self.locked_bytes.take_if(|_| node.is_issuers());
         self.lacks_own = self.locked_bytes.is_some() && node.lacks_own_revocation();
         let root = Some(node.trust().epoch()).filter(|epoch| *epoch > 1).map(|epoch| (None, Version::new(epoch, 0)));
@@ -506,6 +539,7 @@ impl Meter {
             locked_deficit: self.locked_bytes.map_or(0, |bytes| (self.locked_depth() - bytes).ceil() as u64),
             hours: Some(self.history.to_save(0)),
             boot_id: self.boot_id,
+            uptime_ms: self.boot_id.map(|_| self.refilled_to.0 / 1_000),
             overrun_bytes: self.overrun_bytes.ceil() as u64,
             owed_bytes: self.advances.owed_bytes.ceil() as u64,
             is_ahead: false,

@@ -43,6 +43,9 @@ pub struct Saved {
     /// The boot of the machine in which it was saved.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub boot_id: Option<u64>,
+    /// That boot's uptime when it was saved.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub uptime_ms: Option<u64>,
     /// Whether it is ahead of the spending. A start that finds it so follows a crash.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_ahead: bool,

@@ -16,6 +16,10 @@ fn after(seconds: u64) -> Now {
     at(seconds, TODAY_MS + seconds as i64 * 1_000)
 }
 
+fn uplink(now: Now) -> Start {
+    Start { now, boot_id: None, is_uplink: true }
+}
+
 fn fresh() -> Meter {
     Meter::new(BUDGET, FRAME, Saved::default(), after(0))
 }
@@ -312,7 +316,7 @@ fn the_rest_of_a_try_overdraws_upkeep_by_a_frame_at_most_and_delays_the_next_pro
 
 #[test]
 fn only_its_own_revocation_can_spend_the_last_of_an_uplinks_reserve_whatever_crashes() {
-    let start = |saved| Meter::of_uplink(BUDGET, FRAME, saved, after(0));
+    let start = |saved| Meter::resume(BUDGET, FRAME, saved, uplink(after(0)));
     let mut meter = start(Saved::default());
     for version in 1..50 {
         revoke(&mut meter, version);
@@ -390,20 +394,29 @@ fn a_revocation_has_advances_only_if_they_can_finish_it() {
 }
 
 #[test]
-fn after_a_restart_in_the_same_boot_only_a_time_service_can_reveal_a_longer_stop() {
-    let mut meter = fresh();
-    meter.note_boot(Some(1), after(0));
+fn after_a_restart_in_the_same_boot_only_the_uptime_or_a_witness_can_reveal_a_longer_stop() {
+    let start = |saved, boot, now| Meter::resume(BUDGET, FRAME, saved, Start { boot_id: Some(boot), ..uplink(now) });
+    let mut meter = start(Saved::default(), 1, after(0));
     drain(&mut meter, Traffic::Ordinary);
+    let stepped = at(0, after(2 * DAY_S).wall_ms);
     for (boot, first, wall_trusted, left_bytes) in [
         (1, after(0), false, 840_000),
         (1, after(0), true, BUDGET),
         (1, at(0, 0), false, BUDGET),
         (2, after(0), false, BUDGET),
+        (1, stepped, false, 840_000),
+        (1, stepped, true, BUDGET),
+        (2, stepped, false, BUDGET),
+        (1, at(DAY_S, TODAY_MS), false, BUDGET),
     ] {
-        let mut meter = Meter::new(BUDGET, FRAME, meter.save(), first);
-        meter.note_boot(Some(boot), first);
-        meter.advance(Now { wall_trusted, ..at(0, after(2 * DAY_S).wall_ms) });
-        assert_eq!(meter.left_bytes(), left_bytes);
+        let mut meter = start(meter.save(), boot, first);
+        meter.advance(Now { wall_trusted, ..stepped });
+        assert_eq!(meter.left_bytes(), left_bytes, "{boot} {first:?} {wall_trusted}");
+    }
+    let mut meter = start(meter.save(), 1, stepped);
+    for (signed_s, left_bytes) in [(0, 840_000), (3_600, 869_104), (3_600, 869_104), (DAY_S, BUDGET)] {
+        meter.witness(after(signed_s).wall_ms);
+        assert_eq!(meter.left_bytes(), left_bytes, "{signed_s}");
     }
 }
 

@@ -1,12 +1,13 @@
 //! When an uplink may spend the part of its reserve that it keeps for the device's own revocation.
 
-use driftcast_core::budget::{Meter, Saved};
+use driftcast_core::budget::{Meter, Saved, Start};
 use driftcast_core::node::{Config, Traffic};
 
 use crate::rig::*;
 
 fn is_unlocked(device: &Device) -> bool {
-    let mut meter = Meter::of_uplink(1_000_000, 1400, Saved::default(), device.now);
+    let mut meter =
+        Meter::resume(1_000_000, 1400, Saved::default(), Start { now: device.now, boot_id: None, is_uplink: true });
     meter.follow(&device.node);
     while meter.send(100, Traffic::Urgent) {}
     // A device that surely may spend it shows whether any is left.

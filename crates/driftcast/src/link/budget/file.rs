@@ -16,7 +16,7 @@ const DIR: &str = "budgets";
 /// How many links can be given their first budget while the disk is full.
 const SPARES: usize = 2;
 const FORMAT: u32 = 2;
-const MAX_FILE_BYTES: u64 = 128_000;
+pub const MAX_FILE_BYTES: u64 = 128_000;
 /// Each copy is padded to whole pages, so that a torn write cannot reach the other.
 const PAGE_BYTES: usize = 4_096;
 const BLANK: [u8; 2 * PAGE_BYTES] = [b' '; 2 * PAGE_BYTES];
@@ -133,6 +133,7 @@ mod tests {
             owed_bytes: 0,
             overrun_bytes: 0,
             boot_id: None,
+            uptime_ms: None,
             is_ahead: false,
             wall_ms: Some(1_800_000_000_000),
             behind_ms: None,

@@ -1,6 +1,7 @@
 //! A link's daily budget: the core's meter, and a thread that saves it so that the node never waits for the disk.
 
 mod file;
+mod in_memory;
 mod queue;
 
 use std::collections::BTreeSet;
@@ -12,12 +13,13 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use driftcast_core::budget::{Meter, Saved};
+use driftcast_core::budget::{Meter, Saved, Start};
 use driftcast_core::node::{Allowance, LinkId, Node};
 use driftcast_core::{Now, Uptime};
 use tracing::warn;
 
 pub use self::file::keep_spares;
+use self::in_memory::InMemory;
 pub use self::queue::ASK_GAP_US;
 use self::queue::ProbeQueue;
 use super::{DISK_PATIENCE, LinkSpec, within};
@@ -60,23 +62,22 @@ impl Budget {
     pub fn open(data: &Path, spec: &LinkSpec, patience: Duration, now: Now) -> Result<Option<Self>> {
         let Some(bytes_per_day) = spec.budget_bytes_per_day else { return Ok(None) };
         let (link, path) = (spec.to_string(), file::path(data, &spec.to_string()));
-        let file = path.clone();
-        let saved = within(patience, move || file::read(&file, bytes_per_day)).transpose()?.flatten();
-        let saved = saved.unwrap_or_else(|| {
+        let (file, copy, boot_id) = (path.clone(), InMemory::of(&path), this_boot().id);
+        let on_disk = within(patience, move || file::read(&file, bytes_per_day)).transpose()?.flatten();
+        let saved = copy.stand_in_for(on_disk, boot_id).unwrap_or_else(|| {
             warn!("link {link}: its budget counts as spent, since {} is damaged or cannot be read", path.display());
             Saved::unknown(bytes_per_day)
         });
         let frame_bytes = spec.mtu.min(USUAL_MTU) + MAX_OVERHEAD_BYTES;
-        let make = if spec.is_uplink() { Meter::of_uplink } else { Meter::new };
-        let mut meter = make(bytes_per_day, frame_bytes, saved, now);
-        meter.note_boot(this_boot().id, now);
+        let start = Start { now, boot_id, is_uplink: spec.is_uplink() };
+        let mut meter = Meter::resume(bytes_per_day, frame_bytes, saved, start);
         if spec.fetches() {
             meter.allow_advances();
         }
         let ((saves, requests), is_unsaved) = (channel(), Arc::new(AtomicBool::new(false)));
         let (flag, (tried, saver)) = (is_unsaved.clone(), channel());
         let thread = thread::Builder::new().name("budget".into());
-        thread.spawn(move || save(path, link, requests, &flag, &tried)).context("cannot start a thread")?;
+        thread.spawn(move || save(path, &copy, link, requests, &flag, &tried)).context("cannot start a thread")?;
         let (probes, awaiting) = Default::default();
         Ok(Some(Self { meter, probes, awaiting, saves, saver, is_unsaved, has_tried: false }))
     }
@@ -147,10 +148,18 @@ impl Budget {
 
 /// Writes the newest state that it has been sent. A full disk must not keep a revocation off the link, so a failure
 /// stops no urgent data and is tried again.
-fn save(path: PathBuf, link: String, requests: Receiver<Saved>, is_unsaved: &AtomicBool, tried: &Sender<()>) {
+fn save(
+    path: PathBuf,
+    copy: &InMemory,
+    link: String,
+    requests: Receiver<Saved>,
+    is_unsaved: &AtomicBool,
+    tried: &Sender<()>,
+) {
     let (mut pending, mut tried) = (requests.recv().ok(), Some(tried));
     while let Some(saved) = requests.try_iter().last().or(pending) {
         let written = file::write(&path, &link, saved.clone());
+        copy.write(&saved, written.is_ok());
         let was_unsaved = is_unsaved.swap(written.is_err(), Ordering::Relaxed);
         tried.take().inspect(|tried| _ = tried.send(()));
         let Err(error) = written else {
@@ -158,7 +167,7 @@ fn save(path: PathBuf, link: String, requests: Receiver<Saved>, is_unsaved: &Ato
             continue;
         };
         if !was_unsaved {
-            warn!("link {link}: a restart would forget what it has spent: {}: {error:#}", path.display());
+            warn!("link {link}: a reboot would forget what it has spent: {}: {error:#}", path.display());
         }
         pending = match requests.recv_timeout(RETRY) {
             Err(RecvTimeoutError::Timeout) => Some(saved),
