@@ -129,6 +129,10 @@ Four pairs of runs are left that no design can tell apart.
   and FAT keeps nothing that a program cannot set.
 - Both directories are on FUSE. They are restored, or a file system that makes up numbers and times is mounted again. Either way the bytes are old and the inodes new.
 
+The last of those pairs was silent: a truck with both directories on FUSE ran its revoked bundle after a restore, and passed `--max-age`. No start can tell, but every start can tell that it cannot. So such a
+device now has `floor_trouble` from its first start, and `--max-age` fails until its floor is moved (`restore_on_fuse_looks_healthy`). Disbelieving such a floor at each start lost, since it would strip a truck at every boot. So did
+raising the same trouble for a FAT card beside data that has a witness. That set-up is common, and is fooled only if the card is restored and the data is lost as well.
+
 ## The cost
 
 - A truck whose card is dead, or that never ran `init` although its floor's directory was made for it, has no policy after each start until a heartbeat comes, or until
@@ -138,5 +142,13 @@ Four pairs of runs are left that no design can tell apart.
   copy was dropped unbuilt: two backups of different ages look the same. So was a third copy of the floor in the data, which a snapshot of the data would defeat.
 - A write of the floor has no more syncs, except on FAT and the like, where it has four.
 
-[The manual](../docs/storage.md#what-cannot-be-noticed) lists what is still believed. A block image of both directories restores every byte and inode that the
-device can read, so a restart before the revocation and a restore after it are the same run. Only a hardware counter tells them apart.
+[The manual](../docs/storage.md#what-cannot-be-noticed) lists what is still believed.
+
+## No design notices a restore of every block
+
+In the first run, a truck runs bundle A and is switched off, and an image is taken of its disks. It is switched on, takes the revocation B, and is switched off. The image is written back, and the truck starts at time T with no link.
+In the second run, the truck stays off from the moment of the image until T. Both starts read the same blocks, the same clocks and no frame, so any program does the same in both.
+
+In the second run the activation of A is durable, so the truck must show A. In the first, showing A goes back from B. One of the two promises is broken whichever it does, so failing closed is wrong too.
+The runs differ only if something that the image does not hold has changed, such as a counter in a TPM or in an eMMC's protected block. The other way out is to give up durability, and wait for a heartbeat after every boot.
+Driftcast keeps A, with its true age.

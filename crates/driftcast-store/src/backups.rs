@@ -55,6 +55,17 @@ pub(crate) fn read_replaced(disk: &dyn Disk, path: &Path) -> Option<Bytes> {
     (format == sealed::FORMAT).then_some(body)
 }
 
+/// Says so if neither the floor's file system nor the data's can show that a backup has been restored.
+pub fn blind_spot(disk: &dyn Disk, paths: &Paths) -> Option<String> {
+    [&paths.floor, &paths.data].iter().all(|dir| matches!(disk.inode(dir), Ok(Some(Inode::Unnumbered)))).then(|| {
+        format!(
+            "{} and its floor are on a file system such as FAT or FUSE, where a restored backup looks like the original, \
+             so its bundles may be revoked ones; move the floor to ext4, XFS, btrfs, F2FS, UBIFS or ZFS",
+            paths.data.display()
+        )
+    })
+}
+
 /// Makes a new witness, which names the floor's `record` and its own inode, if the data's file system has lasting inodes.
 pub(crate) fn write_witness(disk: &dyn Disk, paths: &Paths, record: &[u8]) -> io::Result<()> {
     let Some(Inode::Numbered { .. }) = disk.inode(&paths.data)? else { return Ok(()) };

@@ -62,6 +62,7 @@ mod summed;
 mod upgrades;
 mod vacancy;
 
+pub use backups::blind_spot;
 pub use copies::Disbelief;
 pub use disk::{Access, Disk, Entry, Lock, RealDisk, Wait};
 #[cfg(feature = "fake-disks")]

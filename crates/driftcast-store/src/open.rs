@@ -8,6 +8,7 @@ use bytes::Bytes;
 use driftcast_format::statement::{Release, Statement, Trust, TrustFile};
 use driftcast_format::storage::{Key, Recovered};
 
+use crate::backups::blind_spot;
 use crate::copies::{Disbelief, FloorTrouble, Found, Making};
 use crate::disk::{Access, Disk, Entry, Lock, Wait, if_present};
 use crate::error::{StoreError, cannot};
@@ -106,8 +107,7 @@ impl Store {
     }
 
     /// Locks and recovers a store, making it if there is none. When this returns, `active/` holds
-    /// only the bundles in [`Recovered::active`] and [`Recovered::unread`], and on a read-only disk damaged ones. It needs
-    /// no free space.
+    /// only the bundles in [`Recovered::active`] and [`Recovered::unread`]. It needs no free space.
     pub fn open(
         disk: Arc<dyn Disk>,
         paths: &Paths,
@@ -180,6 +180,7 @@ impl Store {
             }),
             repairs: Vec::new(),
             floor_trouble: FloorTrouble::after(making).filter(|_| !custody.was_vacant).into(),
+            blind_spot: blind_spot(&*disk, paths),
             check: Default::default(),
         };
         let recovered = store.recover(custody.trust, &custody.found, &files, &Patience::with(disk))?;

@@ -50,9 +50,6 @@ impl Store {
         }
 
         let releases: Vec<Release> = floor.releases(&recovered.trust).collect();
-        // Data that lacks the floor's release is older than the floor, so its bundle may be old rather than damaged.
-        let reached = releases.iter().filter(|it| recovered.releases.contains(&it.general()));
-        let reached: Vec<_> = reached.map(|release| release.class.clone()).collect();
         for release in releases {
             let (class, version) = (release.class.clone(), release.version);
             match self.recover_class(&release, files)? {
@@ -76,7 +73,7 @@ impl Store {
             }
             add_release(&mut recovered, release);
         }
-        self.withdraw_others(files, &recovered, &reached)?;
+        self.withdraw_others(files, &recovered)?;
         Ok(recovered)
     }
 
@@ -212,35 +209,18 @@ impl Store {
         }
     }
 
-    /// Whether the floor calls for a bundle of `class`, and its file holds that of no known release.
-    fn is_damaged(&self, class: &ClassName, recovered: &Recovered) -> bool {
-        let statements = recovered.releases.iter().filter(|release| release.class == *class);
-        let mut known = statements.flat_map(|it| it.staged().into_iter().chain([it])).filter(|it| !it.retires);
-        known.clone().any(|release| recovered.floor.versions.get(class) == Some(&release.version))
-            && !known.any(|release| holds(&self.disk, &self.paths.active(class), release))
-    }
-
     /// Removes every other bundle, durably, and then whatever is still staged.
-    fn withdraw_others(
-        &self,
-        files: &[(PathBuf, Entry)],
-        recovered: &Recovered,
-        reached: &[ClassName],
-    ) -> Result<(), StoreError> {
+    fn withdraw_others(&self, files: &[(PathBuf, Entry)], recovered: &Recovered) -> Result<(), StoreError> {
         let active = recovered.active.iter().filter(|release| !release.retires).map(|release| &release.class);
         let shown: Vec<_> = active.chain(&recovered.unread).collect();
         let (active_dir, staged_dir) = (self.paths.active_dir(), self.paths.staged_dir());
         for (path, entry) in files.iter().filter(|(path, _)| parent(path) == active_dir) {
             let class = entry.name.parse::<ClassName>().ok();
-            let Some(class) = class.filter(|class| !entry.is_dir && !shown.contains(&class)) else { continue };
-            // Damage must not cost the device its sound bundles. But programs would take an old bundle for a sound one.
-            if let Err(error) = if_present(self.disk.remove(path))
-                && !(error.kind() == io::ErrorKind::ReadOnlyFilesystem
-                    && reached.contains(&class)
-                    && self.is_damaged(&class, recovered))
-            {
-                return Err(cannot("withdraw", path)(error));
+            if entry.is_dir || class.is_none_or(|class| shown.contains(&&class)) {
+                continue;
             }
+            // If it cannot be removed, the device must not start. A revoked bundle looks like a damaged one.
+            if_present(self.disk.remove(path)).map_err(cannot("withdraw", path))?;
         }
         if_present(if_syncable(self.disk.sync_dir(&active_dir))).map_err(cannot("sync", &active_dir))?;
         for (path, _) in files.iter().filter(|(path, _)| parent(path) == staged_dir) {

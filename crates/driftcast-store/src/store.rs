@@ -39,6 +39,8 @@ pub struct Store {
     pub(crate) repairs: Vec<String>,
     /// As of the last read or write of the floor. This is outside the state, so that a report never waits for the disk.
     pub(crate) floor_trouble: Mutex<Option<FloorTrouble>>,
+    /// See [`crate::blind_spot`].
+    pub(crate) blind_spot: Option<String>,
     pub(crate) check: OnceLock<Arc<dyn BundleCheck>>,
 }
 
@@ -90,9 +92,9 @@ impl Store {
         let _ = self.check.set(check);
     }
 
-    /// Why the next start will withdraw every bundle, if it will, and what prevents that.
+    /// Why the next start will withdraw every bundle, or could not notice a restore, and what prevents that.
     pub fn floor_trouble(&self) -> Option<String> {
-        locked(&self.floor_trouble).map(|trouble| trouble.explain(&self.paths))
+        locked(&self.floor_trouble).map(|trouble| trouble.explain(&self.paths)).or(self.blind_spot.clone())
     }
 
     /// What opening found wrong and did about it, one sentence each, for the log.

@@ -19,7 +19,7 @@ pub struct Report {
     pub status: Status,
     /// What counts against the storage cap.
     pub storage_used_bytes: u64,
-    /// Why the floor will not be believed at the next start, which then withdraws every bundle.
+    /// Why the next start will not believe the floor, and so withdraw every bundle, or could not notice that it was restored.
     pub floor_trouble: Option<String>,
     /// Why the last SIGHUP left the old settings in force.
     #[serde(default)]

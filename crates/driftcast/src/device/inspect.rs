@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use driftcast_core::node::{ClassState, ClassStatus, Node, Status};
-use driftcast_store::{Disk, RealDisk};
+use driftcast_store::{Disk, RealDisk, blind_spot};
 
 use super::place::{Place, last_config};
 use crate::daemon::control::{self, Request};
@@ -59,7 +59,8 @@ fn from_disk(place: &Place, daemon: DaemonState) -> Result<Report> {
     let found = if daemon == DaemonState::Running { place.inspect_running() } else { place.inspect() }?;
     let (paths, mut clock) = (place.paths()?, Clock::default());
     let (node, now) = (start_node(&mut clock, &paths, last_config(&place.data), found.state)?, clock.now());
-    let floor_trouble = found.disbelief.map(|disbelief| disbelief.explain(&paths));
+    let floor_trouble =
+        found.disbelief.map(|disbelief| disbelief.explain(&paths)).or_else(|| blind_spot(&RealDisk, &paths));
     let mut report = Report { storage_used_bytes: found.used_bytes, floor_trouble, ..Report::of(&node, now, daemon) };
     if let Some(free_bytes) = RealDisk.free_bytes(&paths.data).filter(|_| daemon != DaemonState::Running) {
         note_full_disk(&mut report.status, &node, free_bytes);

@@ -22,7 +22,7 @@ const DEVICE: &[Column<Overview>] = &[
     ("storage_trouble", "1 while the disk refuses reads or writes", |all| {
         Some(all.report.status.storage_trouble.is_some().into())
     }),
-    ("floor_trouble", "1 if the next start will withdraw every bundle", |all| {
+    ("floor_trouble", "1 if the next start will withdraw every bundle, or cannot notice a restore", |all| {
         Some(all.report.floor_trouble.is_some().into())
     }),
     ("reload_refused", "1 if the last SIGHUP left the old settings in force", |all| {
