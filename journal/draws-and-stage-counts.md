@@ -10,7 +10,27 @@
 
 We chose the last. It costs two durable writes before a device's first staged activation. `device adopt --image` removes the draw, which covers the remaining clones.
 There is a copy beside the floor and one in the data. The node uses a draw only once the store has saved it, and the store never replaces a copy that it cannot read
-unless the other is intact. A device whose two directories both revert at each boot draws again each time, so it should be staged by group.
+unless the other is intact.
+
+## Where the number comes from
+
+It was random. A pilot that lost both directories drew again, and [went back](bugs/wiped-pilot-went-back.md) to the general bundle: 12 and 15 of 24 trucks changed sides of a 50% stage in two runs.
+The number must outlast a wipe, and still differ between clones of one image. A shared number is the worse fault, since a stage of 5% then reaches every clone or none.
+
+| Source | After a wipe | Among clones |
+|---|---|---|
+| Random | lost | differs |
+| A third copy outside both directories (not built) | kept | The packaged unit may write nowhere else |
+| `/etc/machine-id` (not built) | kept | Images often have one. The virtual machine on which this was written has an id from its image, and the address `02:fc:00:00:00:01` |
+| Any network address (not built) | kept | Virtual machines share local addresses, and some USB modems all have one address |
+| A `--serial` setting (not built) | kept | It differs, but every command that opens the store would have to be given it, and the default would stay wrong |
+| **The board's serial number, the cards' ids and the built-in universal addresses, with the machine id. `/etc/driftcast/serial` replaces them all** | kept | It differs unless all of them are the same |
+
+The fleet's id and the data's path are hashed in too, so that a board is not a pilot in every fleet, and many devices on one machine differ. The draw is still saved at the first stage, and a saved one
+always wins. So an upgrade or a new card moves no device out of its stage.
+
+A machine with none of these sources still draws at random. There a wiped pilot and a new clone read the same bytes. One should repeat a number and the other should not, so no rule suits both.
+A device that drew under 0.2.0 changes its number once, at its first wipe. Replacing saved draws at the upgrade would instead have changed every stage that was under way.
 
 ## The counts
 

@@ -118,3 +118,13 @@ pub(crate) fn write_export(path: &Path, magic: &[u8], fill: impl FnOnce(&mut Fil
 pub(crate) fn classes_in(dir: &Path) -> impl Iterator<Item = ClassName> + use<> {
     fs::read_dir(dir).into_iter().flatten().filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok())
 }
+
+/// Makes or removes an empty file.
+pub(crate) fn set_marker(path: &Path, is_set: bool) -> Result<()> {
+    // A read-only disk refuses even to remove what is not there.
+    match (path.exists(), is_set) {
+        (false, true) => write(path, Vec::<u8>::new()),
+        (true, false) => Ok(std::fs::remove_file(path)?),
+        _ => Ok(()),
+    }
+}

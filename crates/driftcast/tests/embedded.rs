@@ -2,11 +2,16 @@
 
 mod support;
 
+use std::path::Path;
+use std::sync::Arc;
+
 use driftcast::daemon::{Daemon, Setup};
 use driftcast::files::read_trust;
+use driftcast_core::ClassName;
 use driftcast_core::node::Config;
-use driftcast_store::Paths;
-use support::{Fleet, address, udp, wait_until};
+use driftcast_core::statement::Release;
+use driftcast_store::{BundleCheck, Paths};
+use support::{Fleet, address, fails, succeeds, udp, wait_until};
 
 /// The signals that this process catches or ignores, apart from the C library's own.
 fn dispositions() -> Vec<u64> {
@@ -50,4 +55,39 @@ fn an_idle_daemons_directory_can_be_opened_as_soon_as_it_has_stopped() {
         handle.stop();
         relay.join().unwrap().unwrap();
     }
+}
+
+struct RejectsAll;
+
+impl BundleCheck for RejectsAll {
+    fn covers(&self, _: &ClassName) -> bool {
+        true
+    }
+
+    fn run(&self, _: &Release, _: &Path) -> Result<(), String> {
+        Err("the host rejects it".into())
+    }
+}
+
+#[test]
+fn no_import_passes_a_stopped_hosts_check_until_a_daemon_has_run_without_it() {
+    let fleet = Fleet::new();
+    let (truck, parcel) = (fleet.device("truck"), fleet.path("parcel"));
+    fleet.publish("crl", b"bad");
+    succeeds(fleet.issuer("export").arg(&parcel));
+    let run = |has_check: bool| {
+        let (paths, trust) = (Paths::beside(&truck.data), read_trust(&fleet.trust()).unwrap());
+        let daemon = Daemon::open(Setup { paths, trust, config: Config::default(), links: Vec::new() }).unwrap();
+        has_check.then(|| daemon.check_with(Arc::new(RejectsAll)));
+        let (handle, relay) = (daemon.handle(), std::thread::spawn(|| daemon.run()));
+        handle.wait_until_idle();
+        handle.stop();
+        relay.join().unwrap().unwrap();
+    };
+    run(true);
+    fails(truck.command("import").arg(&parcel), "checks each bundle itself");
+    assert_eq!(truck.active("crl"), None);
+    run(false);
+    succeeds(truck.command("import").arg(&parcel));
+    assert_eq!(truck.active("crl").unwrap(), b"bad");
 }

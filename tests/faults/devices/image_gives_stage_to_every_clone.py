@@ -4,25 +4,25 @@
 refuse. Instead every clone runs it. `--control` has a builder whose draw is outside.
 """
 
-from rigs.rollouts import CONTROL, copy, done, must, need, publish, remove, run, runs
+from rigs.rollouts import CONTROL, copy, done, must, need, publish, run, runs
 from rigs.schedules import policy
 
 
-def build():
-    remove("image", "image.floor"), must("device init image --trust iss/trust.json"), must("device import image parcel")
-    return policy("image")["rollout"]["is_in_stage"] != CONTROL
+def build(name):
+    must(f"device init {name} --trust iss/trust.json"), must(f"device import {name} parcel")
+    return policy(name)["rollout"]["is_in_stage"] != CONTROL
 
 
-def clone():
-    copy("master", "image"), copy("master.floor", "image.floor"), must("device import image parcel")
-    return not policy("image")["rollout"]["is_in_stage"]
+def clone(name):
+    copy(image, name), copy(f"{image}.floor", f"{name}.floor"), must(f"device import {name} parcel")
+    return not policy(name)["rollout"]["is_in_stage"]
 
 
 must("issuer init iss --stamp-bits 8")
 publish("iss", "policy", "general"), publish("iss", "policy", "staged", "--stage 50%"), must("issuer export iss parcel")
-need(any(build() for _ in range(30)), "no builder drew as needed")
-if run("device adopt image --image").returncode:
+# On one machine, only a device in another place may draw another number.
+need(image := next(filter(build, (f"image{n}" for n in range(30))), None), "no builder drew as needed")
+if run(f"device adopt {image} --image").returncode:
     done(not CONTROL, "the image is refused")
-copy("image", "master"), copy("image.floor", "master.floor")
-need(any(clone() for _ in range(30)), "no clone drew outside the stage")
-done(runs("image") == ["general"], f"a clone outside the stage runs {runs('image')}, and is {policy('image')['state']}")
+need(truck := next(filter(clone, (f"clone{n}" for n in range(30))), None), "no clone drew outside the stage")
+done(runs(truck) == ["general"], f"a clone outside the stage runs {runs(truck)}, and is {policy(truck)['state']}")

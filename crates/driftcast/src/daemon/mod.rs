@@ -13,6 +13,7 @@ pub(crate) mod settings;
 mod tuner;
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::channel;
 use std::sync::{Arc, Mutex};
 
@@ -30,6 +31,7 @@ pub use report::{DaemonState, HookRecord, HookState, IssuerReport, OpaFault, Rep
 pub(crate) use sys::{release_free_memory, tune_allocator};
 pub(crate) use tuner::Tuner;
 
+use crate::host::identity::lasting_draw;
 pub use crate::host::{Clock, Waker};
 pub(crate) use crate::host::{memory, sys, thread, wait};
 use crate::link::{Link, LinkSpec};
@@ -49,9 +51,10 @@ pub struct Setup {
 /// Starts the node of the device in `paths`, with that device's draw.
 pub(crate) fn start_node(clock: &mut Clock, paths: &Paths, config: Profile, recovered: Recovered) -> Result<Node> {
     let saved = saved_draw(&RealDisk, paths);
+    let offered = saved.or_else(|| lasting_draw(recovered.trust.fleet(), &paths.data));
     let mut node =
         clock.start_node_as(Profile { draw: saved.unwrap_or(Draw::LAST), ..config }, recovered, getrandom::u64()?);
-    node.offer_draw(saved.unwrap_or(getrandom::u64()?.into()));
+    node.offer_draw(offered.unwrap_or(getrandom::u64()?.into()));
     node.recall_none_yet(saved_none_yet(&RealDisk, paths));
     Ok(node)
 }
@@ -62,6 +65,7 @@ pub struct Daemon {
     handle: Handle,
     paths: Paths,
     pub(crate) tuner: Arc<Mutex<Tuner>>,
+    has_hosts_check: AtomicBool,
 }
 
 impl Daemon {
@@ -115,7 +119,7 @@ impl Daemon {
         let handle = Handle::new(requests, waker, store);
         let relay = relay::Relay::new(node, links, lanes, waiter, clock, inbox);
         let tuner = Arc::new(Mutex::new(Tuner::new(handle.clone(), paths.clone(), config)?));
-        Ok(Self { relay, handle, paths, tuner })
+        Ok(Self { relay, handle, paths, tuner, has_hosts_check: false.into() })
     }
 
     /// A way for other threads to reach the node, once [`Self::run`] has begun.
@@ -123,8 +127,15 @@ impl Daemon {
         self.handle.clone()
     }
 
-    /// Has each bundle pass `check` before it becomes active. Only the first call counts.
+    /// Has each bundle pass `check` before it becomes active. Only the first call counts. No other program can run
+    /// the check, so `device import` is then refused while this daemon is stopped, unless it is given `--config`.
     pub fn check_with(&self, check: Arc<dyn BundleCheck>) {
+        self.has_hosts_check.store(true, Ordering::Relaxed);
+        self.check_with_commands(check);
+    }
+
+    /// As [`Self::check_with`], for checks that are saved, so that an import can run them too.
+    pub(crate) fn check_with_commands(&self, check: Arc<dyn BundleCheck>) {
         self.handle.store().check_with(check);
     }
 
@@ -143,6 +154,13 @@ impl Daemon {
         let meanwhile = "for now, `device import` and `export` cannot reach this daemon";
         let sockets = retry::keep_made(meanwhile, control::files(&self.paths.data), serve)?;
         let _stopgap = (!sockets.was_made).then(|| control::serve_diskless(&self.paths.data, &self.handle));
+        let (marker, handle) = (settings::hosts_check_path(&self.paths.data), self.handle());
+        let has_check = self.has_hosts_check.load(Ordering::Relaxed);
+        let _marked = retry::keep_made(
+            "for now, other commands do not know whether bundles are checked",
+            vec![marker.clone()],
+            move || handle.lock_data().and_then(|()| crate::files::set_marker(&marker, has_check)),
+        )?;
         sentry::start(self.paths.active_dir(), self.handle())?;
         self.relay.run()
     }

@@ -78,6 +78,11 @@ pub fn path(data: &Path) -> PathBuf {
     data.join("settings.json")
 }
 
+/// This file exists if the last daemon ran in a program that checks bundles with code of its own.
+pub fn hosts_check_path(data: &Path) -> PathBuf {
+    data.join("hosts-check")
+}
+
 /// Refuses settings of a newer format, which may name another floor.
 pub fn read(data: &Path) -> Result<Saved> {
     let path = path(data);

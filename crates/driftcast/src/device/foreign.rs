@@ -13,7 +13,7 @@ use crate::daemon::settings::{self, Saved};
 
 /// What a device may have made before its store.
 const EARLY_NAMES: [&str; 2] = ["budgets", "lock"];
-const OTHER_NAMES: [&str; 19] = [
+const OTHER_NAMES: [&str; 20] = [
     "active",
     "cache",
     "checks",
@@ -26,6 +26,7 @@ const OTHER_NAMES: [&str; 19] = [
     "home",
     "hooks",
     "hooks.json",
+    "hosts-check",
     "opa",
     "owner.sock",
     "risks",

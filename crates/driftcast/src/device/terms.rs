@@ -50,6 +50,11 @@ impl Terms {
     /// Those that the device was last given.
     pub fn recall(data: &Path) -> Result<Self> {
         refuse_damaged_settings(data)?;
+        ensure!(
+            !settings::hosts_check_path(data).exists(),
+            "this device's daemon runs inside a program that checks each bundle itself; nothing was changed. Import while \
+             that program runs, or give --config with the checks to run instead"
+        );
         Ok(Self { config: last_config(data), checks: CheckArgs::recall(data)?, trust: None })
     }
 

@@ -1,6 +1,7 @@
-//! What the daemon and its links need of the operating system: clocks, memory, threads, and a way to sleep and be woken.
+//! What the daemon and its links need of the operating system: clocks, an identity, memory, threads, and a way to sleep and be woken.
 
 pub mod clock;
+pub mod identity;
 pub mod memory;
 pub mod sys;
 pub mod wait;

@@ -72,12 +72,11 @@ impl CheckArgs {
     pub fn remember(&self, data: &Path) -> Result<()> {
         let marker = folder(data).join(FROM_CONFIG_NAME);
         if self.check.is_empty() || !self.check.iter().all(|check| check.is_from_config) {
-            // A read-only disk refuses even to remove what is not there.
-            marker.exists().then(|| fs::remove_file(&marker)).transpose()?;
+            files::set_marker(&marker, false)?;
             return self.save(data);
         }
         self.save(data)?;
-        if marker.exists() { Ok(()) } else { files::write(&marker, Vec::<u8>::new()) }
+        files::set_marker(&marker, true)
     }
 
     fn save(&self, data: &Path) -> Result<()> {

@@ -138,9 +138,9 @@ impl Served {
         Ok(Self { daemon, hangups, running })
     }
 
-    /// See [`Daemon::check_with`].
+    /// See [`Daemon::check_with_commands`].
     pub fn check_with(&self, checker: Arc<checks::Checker>) {
-        self.daemon.check_with(checker);
+        self.daemon.check_with_commands(checker);
     }
 
     /// See [`Daemon::run_on_battery`].
