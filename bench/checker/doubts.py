@@ -36,13 +36,13 @@ class Doubts:
         return self.has_had_mishap(publish) and not self.since_mishaps(publish)
 
     def may_be_set_back(self, publish: Event) -> bool:
-        """Whether its machine lost data after a revocation of its class, and the class has not been published since."""
+        """Whether its machine has no bucket, and lost data after a revocation of its class, which has not been published since."""
         revoked = min((one["t0"] for one in self.publishes if one["cls"] == publish["cls"] and is_urgent(one)), default=math.inf)
         # A revocation of keys signs each class again as urgent.
         revoked = min([revoked, *(one["t0"] for one in self.revocations)])
         last = max((one["t0"] for one in self.stored if one["cls"] == publish["cls"] and one["t1"] < publish["t0"]), default=0)
         losses = (one for one in self.data_losses if one["node"] == publish["node"] and one["t0"] < publish["t1"])
-        return any(max(revoked, last) < one["t1"] for one in losses)
+        return not self.has_bucket and any(max(revoked, last) < one["t1"] for one in losses)
 
     def may_have_missed_epoch(self, publish: Event) -> bool:
         latest = max((one["version"] >> 40 for one in self.since_mishaps(publish)), default=0)
