@@ -121,8 +121,17 @@ fn transfer_us(scenario: &Scenario, bundle: usize, pair: [&String; 2]) -> Result
     Ok(total_us)
 }
 
-/// What the issuer signed: by class and version, the bundle, and whether that version was published as urgent.
-struct Signed<'a>(BTreeMap<(&'a str, u64), (usize, bool)>);
+/// What the issuer signed: by class and version, the bundle, and why it was signed.
+struct Signed<'a>(BTreeMap<(&'a str, u64), (usize, Role)>);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Role {
+    /// A routine release, or a rotation's repeat of the newest one.
+    Routine,
+    Urgent,
+    /// A rotation's repeat of a revocation that has a successor. Its version is above that successor's old one.
+    Shortcut,
+}
 
 impl<'a> Signed<'a> {
     fn in_record(scenario: &Scenario, events: &'a [Event]) -> Self {
@@ -130,18 +139,19 @@ impl<'a> Signed<'a> {
         let mut last_urgent = BTreeMap::new();
         for event in events {
             match &event.kind {
-                // A shortcut's high version says nothing of who must take it.
-                EventKind::Resigned { class, sha256, .. }
-                    if last_urgent
-                        .get(class)
-                        .is_some_and(|(it, hash)| hash == sha256 && last.get(class) != Some(it)) => {}
                 EventKind::Published { bundle, class, version, sha256 } => {
+                    let role = if scenario.bundles[*bundle].urgent { Role::Urgent } else { Role::Routine };
                     last.insert(class, *bundle);
-                    last_urgent.extend(scenario.bundles[*bundle].urgent.then_some((class, (*bundle, *sha256))));
-                    signed.insert((class.as_str(), *version), (*bundle, scenario.bundles[*bundle].urgent));
+                    last_urgent.extend((role == Role::Urgent).then_some((class, (*bundle, *sha256))));
+                    signed.insert((class.as_str(), *version), (*bundle, role));
                 }
-                EventKind::Resigned { class, version, .. } => {
-                    signed.extend(last.get(class).map(|bundle| ((class.as_str(), *version), (*bundle, false))));
+                EventKind::Resigned { class, version, sha256 } => {
+                    let Some(&newest) = last.get(class) else { continue };
+                    let repeated = match last_urgent.get(class) {
+                        Some(&(bundle, hash)) if hash == *sha256 && bundle != newest => (bundle, Role::Shortcut),
+                        _ => (newest, Role::Routine),
+                    };
+                    signed.insert((class.as_str(), *version), repeated);
                 }
                 _ => {}
             }
@@ -155,11 +165,16 @@ impl<'a> Signed<'a> {
 
     /// Whether a device with this past has no reason to refuse the version.
     fn must_be_accepted(&self, class: &str, version: u64, past: &Past) -> bool {
-        let lacked = self.0.range((class, 0)..=(class, version)).filter(|((_, it), _)| Some(*it) > past.floor);
-        let brings_urgent = lacked.clone().any(|(_, (_, is_urgent))| *is_urgent);
+        let Some(&(bundle, role)) = self.0.get(&(class, version)) else { return false };
+        // A shortcut is for a device that has had neither its revocation nor a successor, whatever their versions.
+        let is_short_of =
+            |bundle| past.floor.is_none_or(|floor| self.bundle(class, floor).is_some_and(|had| had < bundle));
+        let mut lacked = self.0.range((class, 0)..=(class, version)).filter(|((_, it), _)| Some(*it) > past.floor);
+        let brings_urgent =
+            lacked.any(|(_, &(bundle, role))| role == Role::Urgent || (role == Role::Shortcut && is_short_of(bundle)));
         // The record does not say who has heard of a rotation, so a version under older keys may be refused.
         let has_newest_keys = self.0.keys().all(|(_, other)| Version(*other).epoch() <= Version(version).epoch());
-        self.bundle(class, version).is_some()
+        (role != Role::Shortcut || is_short_of(bundle))
             && has_newest_keys
             && !past.is_floorless
             && Some(version) >= past.floor
@@ -226,5 +241,19 @@ mod tests {
         assert_eq!(straggler(&plot, &scenario, &events).unwrap(), None);
         events.iter_mut().filter(|event| event.t > 10.0).for_each(|event| event.t += 1.5);
         assert!(straggler(&plot, &scenario, &events).unwrap().unwrap().starts_with("t1 met t0 at 10 s"));
+    }
+
+    #[test]
+    fn a_shortcut_is_owed_to_just_those_who_are_short_of_its_revocation() {
+        let (shortcut, newest) = ((2 << 40) + 4, (2 << 40) + 5);
+        let old = [Role::Routine, Role::Urgent, Role::Routine].into_iter().enumerate();
+        let old = old.map(|(bundle, role)| ((1 << 40) + bundle as u64, (bundle, role)));
+        let all = old.chain([(shortcut, (1, Role::Shortcut)), (newest, (2, Role::Routine))]);
+        let signed = Signed(all.map(|(version, what)| (("list", version), what)).collect());
+        let is_owed = [0, 1, 2].map(|bundle| {
+            let past = Past { floor: Some((1 << 40) + bundle), learned: Some(newest), ..Past::default() };
+            signed.must_be_accepted("list", shortcut, &past)
+        });
+        assert_eq!(is_owed, [true, false, false]);
     }
 }
