@@ -10,4 +10,5 @@ Script: `revocation_waits_for_a_round_of_routine_classes`.
   The bug that it guards against gave about 150 s at every rate.
 - **What failed.** The first replacement asked three in five at every rate. A second reader found that too loose at 10% and 20%, where no truck had been late, and gave these numbers.
 - **Options that lost.** A fixed seed does not help, since the beam's own order is random too. Repeating statements more often would shorten the tail, at the cost of every beam's symbols, for no promise.
+- **Later.** [Fifteen more runs](../checks-that-asked-less.md#one-sample-of-a-lossy-beam) allowed 11 of 15 at 30%, and 150 s for all. The figures below are for 10 of 15.
 - **Cost.** A beam that brings only half of the lossiest trucks in time passed the old script in 50% of runs, and passes the new one in 15%. One that brings four in five passed 80%, and now passes 94%.

@@ -248,7 +248,7 @@ def decide(m, c, op='publish', urgent=False, body=None, target=None, kill=None, 
     if op == 'publish': os.remove(f'in/{i}')
     if m == 'CI': shutil.rmtree(d); shutil.rmtree(d + '.floor', ignore_errors=True)
     if named and not undo and f.r.random() < .6: decide(m, c, op, urgent=True, target=target, alone=alone, unheard=unheard, undo=named[f.r.random() < .3:] or named)
-    elif ways := re.findall(r'(?m)^  +driftcast issuer rollback .*', r['err']):
+    elif ways := re.findall(r'(?m)^  \S+ issuer rollback .*', r['err']):
         insists = '--unheard' in f.r.choice(ways); return decide(m, c, op, urgent=insists, target=target, alone=alone, undo=undo, unheard=insists)
     elif 'with --urgent' in r['err'] and r['rc'] == 1 and not dry and f.r.random() < .5: decide(m, c, urgent=True)  # the operator does as the refusal says
     return r['rc']

@@ -2,7 +2,7 @@
 
 The beam has a list of 400 KB and 45 day-old classes of 1.5 KB. The revocation is published 3 s after `issuer run` starts.
 Losses are random, so no beam can promise that of each truck that has them. Each rate of loss has several trucks, of which `RATES` says how many must be in time.
-All must have it within two minutes at up to 20% loss, and within ten at 30%. With --control it is published 150 s after. Needs faketime, to publish a day ago."""
+All must have it within two minutes at up to 20% loss, and within 150 s at 30%. With --control it is published 150 s after. Needs faketime, to publish a day ago."""
 
 import glob
 import os
@@ -18,7 +18,7 @@ STEP = int(os.environ.get("STEP", 3000))
 ZONES = int(os.environ.get("ZONES", 45))
 ZONE = int(os.environ.get("ZONE", 1500))
 # By loss: the trucks, how many of them have a minute, and the seconds that the slowest has.
-RATES = {0: (1, 1, 60), 0.1: (8, 7, 120), 0.2: (10, 8, 120), 0.3: (15, 10, 600)}
+RATES = {0: (1, 1, 60), 0.1: (8, 7, 120), 0.2: (10, 8, 120), 0.3: (15, 11, 150)}
 LOSSES = [loss for loss, (count, _, _) in RATES.items() for _ in range(count)]
 
 
