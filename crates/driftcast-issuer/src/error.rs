@@ -21,6 +21,8 @@ pub(crate) const LOCK_LIMIT: Duration = Duration::from_secs(40);
 pub enum IssuerError {
     #[error(transparent)]
     Opa(#[from] crate::guard::opa::Refusal),
+    #[error(transparent)]
+    Edit(#[from] crate::EditRefusal),
     #[error("{}: {cause}", path.display())]
     Io { path: PathBuf, cause: io::Error },
     #[error(

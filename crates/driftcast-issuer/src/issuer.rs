@@ -292,6 +292,12 @@ impl Issuer {
         publish::bundle(&self.0, class, version)
     }
 
+    /// The class's bundle at `now`, or that of another `version`, with the version that an edit of it gives as its
+    /// [`Origin`](crate::Origin). Unlike [`Self::bundle`], it fails where the present bundle may be another.
+    pub fn get(&self, class: &ClassName, version: Option<Version>, now: Timestamp) -> Result<(Version, Bytes)> {
+        publish::guard::edits::get(&self.0, class, version, now)
+    }
+
     /// Accepts that the decision which was first signed as `winner` has won the class's conflict. It fails if another
     /// has, or if some devices would not take it. It is [`Self::settle_over`] with no loser named.
     pub fn settle(&self, class: &ClassName, winner: Version) -> Result<()> {

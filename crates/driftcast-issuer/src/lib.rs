@@ -36,6 +36,7 @@
 //! |---|---|
 //! | start a fleet, or add a machine | [`Issuer::init`], [`Issuer::join`], [`Issuer::move_to`] |
 //! | publish, roll back or retire | [`guard::check`], [`Issuer::begin`], [`Issuer::decide`] |
+//! | edit a bundle without undoing another edit | [`Issuer::get`], [`Origin`] |
 //! | release in stages, or on a date | [`Issuer::stage`], [`Issuer::promote`], [`Issuer::halt`], [`Issuer::sign_due`] |
 //! | decide a class that needs several people | [`approval`] |
 //! | accept the outcome of a conflict | [`Issuer::settle`] |
@@ -80,6 +81,7 @@ pub use files::{Paths, ROLLOUT_STATE_FORMAT, STATE_FORMAT};
 pub use issuer::Issuer;
 pub use naming::DecisionName;
 pub use outbox::{Cursor, Export};
+pub use publish::guard::edits::{EditRefusal, Origin, Reversal};
 pub use publish::permit::Consent;
 pub use publish::rollout::RolloutRefusal;
 pub use publish::schedule::Due;

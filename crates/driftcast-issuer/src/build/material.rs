@@ -66,6 +66,11 @@ impl Material {
         self.version_at(self.layout.position)
     }
 
+    /// What the steps between two positions make of `bundle`.
+    pub fn replay(&self, bundle: Bytes, from: u64, to: u64) -> Option<Bytes> {
+        log::replay(bundle, &self.between(from, to), MAX_BUNDLE_BYTES).ok()
+    }
+
     /// Whether a new device would take the same way through this release as through `earlier`, for as far as that goes.
     pub fn extends(&self, earlier: &Self) -> bool {
         let since = |material: &Self| material.between(material.layout.checkpoint_position, earlier.layout.position);
@@ -163,7 +168,7 @@ impl Material {
 
     fn version_at(&self, position: u64) -> Option<Bytes> {
         let checkpoint = patch::decompress(&self.checkpoint, MAX_BUNDLE_BYTES as _).ok()?;
-        log::replay(checkpoint.into(), &self.between(self.layout.checkpoint_position, position), MAX_BUNDLE_BYTES).ok()
+        self.replay(checkpoint.into(), self.layout.checkpoint_position, position)
     }
 
     fn between(&self, from: u64, to: u64) -> Vec<u8> {

@@ -5,6 +5,8 @@ mod material;
 mod rollout;
 pub(crate) mod stage;
 
+use std::cell::LazyCell;
+
 use driftcast_format::memory::{self, SMALLEST_LIMIT_BYTES};
 use driftcast_format::payload::PayloadSpec;
 use driftcast_format::statement::{Delivery, Release, ReleaseBody};
@@ -119,6 +121,23 @@ pub(crate) fn bundle_of(release: &ReleaseBody, shelf: &dyn Shelf) -> Option<Byte
     let is_intact = |bundle: &Bytes| sha256(bundle) == release.sha256;
     let rebuilt = || Material::of(release, release.len, shelf)?.rebuild().filter(is_intact);
     shelf.bundle(&release.sha256).filter(is_intact).or_else(rebuilt)
+}
+
+/// The [bundle of](bundle_of) each of `releases`, which come oldest first. A bucket saves no bundles, so one that is not saved
+/// here is patched from the one before, along the log of `newest`. That spares expanding a checkpoint for each.
+pub(crate) fn bundles_of<'a>(
+    releases: impl Iterator<Item = &'a Release>,
+    newest: &ReleaseBody,
+    shelf: &dyn Shelf,
+) -> impl Iterator<Item = Option<Bytes>> {
+    let (material, mut last) = (LazyCell::new(|| Material::of(newest, newest.len, shelf)), None::<(Bytes, u64)>);
+    releases.map(move |release| {
+        let patched = |(old, tip)| material.as_ref()?.replay(old, tip, release.tip());
+        let patched = || last.take().and_then(patched).filter(|bundle| sha256(bundle) == release.sha256);
+        let bundle = shelf.bundle(&release.sha256).or_else(patched).or_else(|| bundle_of(release, shelf));
+        last = bundle.clone().map(|bundle| (bundle, release.tip()));
+        bundle
+    })
 }
 
 /// What a device that has the bundle of `held` lacks of `release`.

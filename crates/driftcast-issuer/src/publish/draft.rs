@@ -3,6 +3,7 @@
 use driftcast_format::statement::{Audience, Lineage, PublicKey, Release, ReleaseBody, Rollout};
 use driftcast_format::{Bytes, ClassName, sha256};
 
+use super::guard::edits;
 use super::permit::{Intent, authorise};
 use super::rollout::RolloutRefusal;
 use super::{Basis, Content, Publication, check_size, earlier_bundle, refused};
@@ -33,6 +34,7 @@ pub(super) fn sign_draft(
     key: &Key,
     progress: &dyn Fn(Stage),
 ) -> Result<Draft> {
+    edits::refuse_reversal(machine, ledger, class, content)?;
     let shelf = Shelf::open(&machine.stores, &basis.trust, class, basis.entry.as_ref())?;
     let (body, bundles, built) = build(machine, &basis, &shelf, content, progress)?;
     let permit = authorise(machine, ledger, intent, &body)?;

@@ -4,6 +4,7 @@
 use driftcast_format::statement::{Release, Trust};
 use driftcast_format::{Bytes, ClassName, sha256};
 
+use super::guard::edits;
 use super::permit::{Intent, authorise};
 use super::{Content, Decision, Publication, openers, routine};
 use crate::approval::{ApprovalError, Approved, Payload, ReleaseProposal, Terms};
@@ -36,6 +37,8 @@ pub(crate) fn propose(
     }
     let now = machine.store_time().map_or(decision.now, |latest| decision.now.min(latest));
     let basis = super::basis(machine, &ledger, class, signer, decision, now, machine.surely_past(now))?;
+    edits::check_versions(machine, &ledger, class)?;
+    edits::refuse_reversal(machine, &ledger, class, &decision.content)?;
     let shelf = Shelf::open(&machine.stores, &basis.trust, class, basis.entry.as_ref())?;
     let (body, _, built) = super::build(machine, &basis, &shelf, &decision.content, progress)?;
     authorise(machine, &ledger, Intent::Decision(decision), &body)?;

@@ -24,6 +24,8 @@ pub struct Consent {
     pub unheard: bool,
     /// Whether every machine of the shared store can read a rollout, whatever the log suggests.
     pub all_upgraded: bool,
+    /// What a published file was made from, and so what it may replace.
+    pub origin: crate::Origin,
 }
 
 /// Why a release is made.

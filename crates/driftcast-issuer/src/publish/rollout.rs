@@ -184,6 +184,7 @@ pub(super) fn standing(
     decision: &Decision,
     surely_come: Timestamp,
 ) -> crate::Result<Option<Publication>> {
+    super::guard::edits::check_versions(machine, ledger, class)?;
     let step = step(machine, ledger, class, decision, surely_come);
     let (Ok(Step::Standing(terms)), Some((entry, release))) = (step, ledger.offered(class)) else { return Ok(None) };
     // Publishing a bundle again is the way to put back its files.

@@ -4,6 +4,7 @@ mod approvers;
 mod audit;
 mod departure;
 mod export;
+mod get;
 mod init;
 mod log;
 mod publish;
@@ -42,6 +43,8 @@ pub enum Command {
     Init(init::InitArgs),
     /// Sign a file as the next version of a class, whether or not `run` is running
     Publish(publish::PublishArgs),
+    /// Write a class's bundle to a file, and print its version for `publish --if-version`
+    Get(get::GetArgs),
     /// Give a class's staged bundle to more devices, or without --stage to all; a date that it has stays
     Promote(publish::PromoteArgs),
     /// Publish the bundle of one of a class's recent versions again, or halt its staged or scheduled release
@@ -83,6 +86,7 @@ impl Command {
         let outcome = match self {
             Self::Init(args) => args.run(),
             Self::Publish(args) => args.run(),
+            Self::Get(args) => args.run(),
             Self::Promote(args) => args.run(),
             Self::Rollback(args) => args.run(),
             Self::Retire(args) => args.run(),
@@ -102,6 +106,10 @@ impl Command {
             Self::Resume(args) => args.run(),
         };
         outcome.map(|()| ExitCode::SUCCESS).or_else(|error| {
+            if get::is_changed(&error) {
+                eprintln!("error: {error}");
+                return Ok(ExitCode::from(get::CHANGED_STATUS));
+            }
             eprintln!("error: {}", error.downcast::<departure::OnlyHere>()?);
             Ok(ExitCode::from(departure::ONLY_HERE_STATUS))
         })

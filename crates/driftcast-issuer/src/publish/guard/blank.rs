@@ -22,9 +22,8 @@ fn is_blank_text(bytes: &[u8]) -> bool {
 
 /// The content of a bundle that is one sound compressed stream and nothing else, if that is small.
 fn small_content(bundle: &[u8]) -> Option<Vec<u8>> {
-    streams::SIGNATURES.find(&bundle[..bundle.len().min(MAX_BLANK_BYTES)]).filter(|found| found.start() == 0)?;
     // An archive shows no content when it is encrypted, either.
-    if bundle.starts_with(b"7z") || bundle.starts_with(b"PK") {
+    if !streams::starts_stream(bundle) || bundle.starts_with(b"7z") || bundle.starts_with(b"PK") {
         return None;
     }
     let mut content = Vec::new();

@@ -5,6 +5,7 @@
 
 mod blank;
 mod containers;
+pub(crate) mod edits;
 mod encodings;
 mod lines;
 pub mod opa;

@@ -11,6 +11,8 @@ const MAX_DECODER_BYTES: u64 = 512 << 20;
 /// That of `zstd --long=31`. A window takes memory only as it fills.
 const MAX_ZSTD_WINDOW_BITS: u32 = 31;
 
+pub(super) const ZIP_SIGNATURE: &[u8] = b"PK\x03\x04";
+
 pub(super) static SIGNATURES: LazyLock<Regex> = LazyLock::new(|| {
     let pattern = r"(?s-u)\x1f\x8b\x08|PK\x03\x04|\x28\xb5\x2f\xfd|\xfd7zXZ\x00|BZh[1-9]1AY&SY|\x04\x22\x4d\x18|\x02\x21\x4c\x18|7z\xbc\xaf\x27\x1c";
     Regex::new(pattern).expect("the pattern is valid")
@@ -33,6 +35,12 @@ pub(super) enum Flaw {
     Damaged,
     /// It is sound as far as can be told, but its method or its need for memory is beyond this program.
     Unsupported,
+}
+
+/// Whether `bytes` start with one of the [`SIGNATURES`].
+pub(super) fn starts_stream(bytes: &[u8]) -> bool {
+    const LONGEST_BYTES: usize = 10;
+    SIGNATURES.find(&bytes[..bytes.len().min(LONGEST_BYTES)]).is_some_and(|found| found.start() == 0)
 }
 
 /// Gives `take` the content of the stream at the start of `bytes`. A damaged one gives what came before the damage.
@@ -129,15 +137,39 @@ fn seven_zip(rest: &mut &[u8], take: Take<'_>) -> io::Result<bool> {
     }
 }
 
+/// What the header of a zip's member says.
+pub(super) struct ZipMember<'a> {
+    flags: usize,
+    method: usize,
+    /// The length of its data, or 0 if that follows the data.
+    len: usize,
+    pub name: &'a [u8],
+    /// All that follows the header.
+    pub data: &'a [u8],
+}
+
+impl<'a> ZipMember<'a> {
+    pub fn at(bytes: &'a [u8]) -> Option<Self> {
+        let field = |at| zip_field(bytes, at);
+        let (name, after) = bytes.get(30..)?.split_at_checked(field(26)?)?;
+        let len = field(18)? | field(20)? << 16;
+        Some(Self { flags: field(6)?, method: field(8)?, len, name, data: after.get(field(28)?..)? })
+    }
+
+    /// Its content, if that is neither compressed nor encrypted.
+    pub fn stored(&self) -> Option<&'a [u8]> {
+        self.data.get(..self.len).filter(|_| self.method == 0 && self.flags & 1 == 0)
+    }
+}
+
+fn zip_field(header: &[u8], at: usize) -> Option<usize> {
+    header.get(at..).and_then(<[u8]>::first_chunk).map(|n| usize::from(u16::from_le_bytes(*n)))
+}
+
 /// Also returns the member's name.
 fn zip_member(rest: &mut &[u8], take: Take<'_>) -> (String, io::Result<bool>) {
     let bytes = *rest;
-    let field = |at: usize| bytes.get(at..).and_then(<[u8]>::first_chunk).map(|n| usize::from(u16::from_le_bytes(*n)));
-    let parts = || {
-        let (name, after) = bytes.get(30..)?.split_at_checked(field(26)?)?;
-        Some((field(6)?, field(8)?, name, after.get(field(28)?..)?))
-    };
-    let Some((flags, method, name, data)) = parts() else {
+    let Some(ZipMember { flags, method, name, data, .. }) = ZipMember::at(bytes) else {
         *rest = &[];
         return ("zip".into(), Err(ErrorKind::InvalidData.into()));
     };
@@ -149,7 +181,7 @@ fn zip_member(rest: &mut &[u8], take: Take<'_>) -> (String, io::Result<bool>) {
         0 | 12 | 93 | 95 => Ok(true),
         8 => deflated(flate2::bufread::DeflateDecoder::new(rest), take),
         14 => zip_lzma(rest, &if has_end_mark { vec![0xff; 8] } else { [&bytes[22..26], &[0; 4]].concat() }, take),
-        ..=99 if matches!(field(4), Some(10..=63)) => Err(ErrorKind::Unsupported.into()),
+        ..=99 if matches!(zip_field(bytes, 4), Some(10..=63)) => Err(ErrorKind::Unsupported.into()),
         _ => Err(ErrorKind::InvalidData.into()),
     };
     (format!("the zip member {:?}", String::from_utf8_lossy(name)), outcome)
