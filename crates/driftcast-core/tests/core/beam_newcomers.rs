@@ -6,25 +6,34 @@ use crate::beams::{frames, is_of, listen, listener, sender};
 use crate::memory::text;
 use crate::rig::*;
 
+/// The first of so many minutes at whose end a truck that has listened for ten has no version. The checkpoint takes three
+/// minutes to send. In each minute it moves, and a new truck comes.
+fn first_miss(minutes: u64, is_urgent: bool) -> Option<u64> {
+    let mut signer = Signer::new(340, 4);
+    let mut list = signer.whole("list", &noise(0, 30_000), false);
+    let (mut sender, mut trucks) = (sender(&signer, &list), Vec::new());
+    for minute in 1..=minutes {
+        trucks.push(listener(&signer));
+        listen(&mut sender, &mut trucks, 60, 0.1);
+        if minute >= 10 && trucks.remove(0).status("list").version.is_none() {
+            return Some(minute);
+        }
+        let bundle = [list.bundle, noise(minute, 10)].concat();
+        list = signer.step_and_move_checkpoint("list", &bundle, is_urgent);
+        sender = sender.holding(&list);
+    }
+    None
+}
+
 #[test]
 fn a_newcomer_finishes_although_the_checkpoint_moves_faster_than_the_beam_sends_it() {
-    for is_urgent in [false, true] {
-        let mut signer = Signer::new(340, 4);
-        let mut list = signer.whole("list", &noise(0, 30_000), false);
-        let (mut sender, mut trucks) = (sender(&signer, &list), Vec::new());
-        // The checkpoint takes three minutes to send. In each minute it moves, and a new truck comes.
-        for minute in 1..=16 {
-            trucks.push(listener(&signer));
-            listen(&mut sender, &mut trucks, 60, 0.1);
-            if minute >= 10 {
-                let version = trucks.remove(0).status("list").version;
-                assert!(version.is_some(), "in minute {minute}, urgent: {is_urgent}");
-            }
-            let bundle = [list.bundle, noise(minute, 10)].concat();
-            list = signer.step_and_move_checkpoint("list", &bundle, is_urgent);
-            sender = sender.holding(&list);
-        }
-    }
+    assert_eq!([first_miss(16, false), first_miss(16, true)], [None; 2]);
+}
+
+#[test]
+#[should_panic = "an open bug"]
+fn a_newcomer_that_must_start_again_between_revocations_finishes_in_ten_minutes() {
+    assert!(first_miss(18, true).is_none(), "an open bug");
 }
 
 #[test]

@@ -85,7 +85,7 @@ fn symbols_that_come_before_their_statement_count_once_it_comes() {
     let mut signer = Signer::new(340, 4);
     let versions = versions(&mut signer, 1);
     let mut sender = sender(&signer, &versions[1]);
-    sender.node.serve(sender.link, Listeners { are_earlier: true, ..Listeners::default() });
+    sender.node.serve(sender.link, Listeners { are_plain: true, ..Listeners::default() });
     let sent: Vec<_> = frames(&mut sender).filter(|frame| is_of(frame, &versions[1], 1)).take(20).collect();
     let cycle = sent.iter().rposition(|frame| has_statement(frame)).unwrap();
     for junk in [0, 64] {

@@ -1,4 +1,4 @@
-//! The parts of a beam's [fountain](crate::payload::fountain). They have kinds of their own, which earlier programs skip.
+//! The parts of a beam's [fountain](crate::payload::fountain).
 
 use serde::{Deserialize, Serialize};
 

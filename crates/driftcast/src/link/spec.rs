@@ -221,7 +221,7 @@ fn parse(text: &str) -> Result<LinkSpec> {
         Some(other) => bail!("relay is own or all, not {other:?}"),
     };
     let listeners =
-        Listeners { are_enrolled: is_off("newcomers", &mut options)?, are_earlier: is_off("capsules", &mut options)? };
+        Listeners { are_enrolled: is_off("newcomers", &mut options)?, are_plain: is_off("capsules", &mut options)? };
     ensure!(
         direction == Direction::Send || listeners == Listeners::default(),
         "newcomers and capsules are for a link with direction=send"

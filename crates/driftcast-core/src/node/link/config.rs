@@ -71,10 +71,10 @@ pub struct Listeners {
     /// version. Revocations then have the newcomers' minimum shares, which can be over half of a slow beam. It is off
     /// because a device that is new or wiped would never get a bundle from the beam. See `journal/beam-priorities.md`.
     pub are_enrolled: bool,
-    /// Most of them run a program that cannot read capsules, so revocations go out as plain symbols. Those programs then need
-    /// seconds and not minutes. It is off because it costs the others a quarter more. See `journal/beam-priorities.md`.
-    /// The beam then has no fountain either, so one of many classes can miss the ten minutes. See `journal/beam-fountain.md`.
-    pub are_earlier: bool,
+    /// They are sent only plain statements and symbols, which is the least that a receiver of another make must read. It is
+    /// off because revocations take a quarter longer without capsules, and a beam of many classes can miss the ten minutes
+    /// without a fountain. See `journal/beam-priorities.md` and `journal/beam-fountain.md`.
+    pub are_plain: bool,
 }
 
 /// The bytes that a link's budget has left, to send and to ask for.

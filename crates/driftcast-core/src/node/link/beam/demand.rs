@@ -217,7 +217,7 @@ impl<'a> DemandBuilder<'a> {
         let is_same = own.len + bytes == longer.len && shortcut.checkpoint == later.checkpoint;
         // Listeners who left with the shortcut alone would lack those steps at the next revocation.
         // That costs them more than one capsule of all the steps does.
-        let offer = Offer::of(self.view, later, self.config).filter(|_| !self.terms.listeners.are_earlier);
+        let offer = Offer::of(self.view, later, self.config).filter(|_| !self.terms.listeners.are_plain);
         let fits_capsule = offer.is_some_and(|offer| offer.reach_bytes() >= longer.len);
         let gains = bytes as f64 > LEAST_SEQUEL_PART * typical_bytes(shortcut) as f64;
         (is_same && gains && !fits_capsule && self.view.is_whole(own.id)).then_some(Sequel::Appended(bytes))

@@ -1,4 +1,4 @@
-//! The lane that every listener understands: whole statements, and a payload's [cycles](super::cycle) between them.
+//! The *plain* lane: whole statements, and a payload's [cycles](super::cycle) between them.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

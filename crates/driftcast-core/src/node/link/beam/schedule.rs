@@ -23,8 +23,8 @@ const LEAST_CAPSULE_PART: f64 = 0.7;
 const SHORT_CAPSULE_PART: f64 = 0.8;
 /// Such a capsule is sent only if it holds twice the typical need, and this many steps of any size that it has.
 const CAPSULE_STEPS: u64 = 8;
-/// After the first of these counts of shards, whoever was listening has the capsule, unless their program cannot read
-/// one. So until the second count, the plain lane has half of the revocation's share.
+/// After the first of these counts of shards, whoever was listening has the capsule. So until the second count, the
+/// plain lane has half of the revocation's share, for newcomers and others whom the capsule does not serve.
 const ENCORE_SHARDS: [u64; 2] = [6, 14];
 
 /// What to send, and its shares.
@@ -36,10 +36,10 @@ pub fn schedule(view: View<'_>, config: &LinkConfig, terms: Terms<'_>) -> Vec<It
     items.iter_mut().zip(shares::shares(&needs, &min_shares, most_urgent)).for_each(|(item, share)| item.share = share);
     let (revocations, others): (Vec<&Need>, Vec<_>) = needs.iter().partition(|need| need.lacks(Lack::Revocation));
     // A reserve pays only for what every listener can use.
-    let has_capsules = !terms.holds_back && !terms.listeners.are_earlier;
+    let has_capsules = !terms.holds_back && !terms.listeners.are_plain;
     for need in revocations {
         let item = &mut items[need.item];
-        // Where the plain lane is quick enough, it keeps its share, since it also serves newcomers and earlier programs.
+        // Where the plain lane is quick enough, it keeps its share, since it also serves newcomers.
         let is_scarce = need.ample_share() > 1.0;
         let capsule = (has_capsules && is_scarce)
             .then(|| capsule(view, config, terms, item, need, min_shares[need.item]))

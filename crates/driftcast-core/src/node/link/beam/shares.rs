@@ -121,7 +121,7 @@ impl Need {
     }
 
     /// What serves 99% of the listeners who hear a minute at a time at 20% loss.
-    pub fn bearable_min_share(&self) -> f64 {
+    fn bearable_min_share(&self) -> f64 {
         (BEARABLE_PARTS[0] * self.min_share()).max(BEARABLE_PARTS[1] * self.symbols_min_share())
     }
 

@@ -1,9 +1,5 @@
-//! Divides the minimum shares between a beam's [fountain](super::fountain) and the plain lanes of the changes that it
-//! carries.
-//!
-//! Earlier programs read only those lanes, and a beam cannot tell who listens. So the fountain first gets what keeps the
-//! ten minutes, then the lanes do, and only what is left makes the fountain faster. `journal/beam-earlier-listeners.md` has
-//! the figures.
+//! Decides whether a beam sends its [fountain](super::fountain), which then takes over the minimum shares of the changes
+//! that it carries. Their plain lanes get only what is left. `journal/beam-fountain.md` has the figures.
 
 use std::collections::BTreeSet;
 
@@ -11,7 +7,7 @@ use super::demand::{self, BACKLOG, Terms};
 use super::first::{self, Claim};
 use super::fountain::{FountainShape, LONGEST_GAP_US, OnAir};
 use super::item::Item;
-use super::shares::{self, Group, Lack, MOST_MIN_SHARES, Need, PROMISE_S, Wish, raise};
+use super::shares::{self, Group, Lack, MOST_MIN_SHARES, Need, Wish, raise};
 use super::urgency::{HOUR_S, NEWS_S, Urgency};
 use crate::node::job::fountain::LEAST_ENTRIES;
 use crate::node::link::{LinkConfig, Traffic, View};
@@ -24,16 +20,8 @@ const HASTES: [(f64, f64); 2] = [(RECENT_S, 8.0), (NEWS_S, 2.5)];
 const RECENT_S: f64 = 0.5 * HOUR_S;
 /// This earns the largest minimum share, and leaves room for roots.
 const MOST_AIRTIME_S: f64 = 0.96 * shares::ROOM_S;
-/// This part of a small change's minimum share is enough for a listener who stays tuned in.
-const STEADY_PART: f64 = 0.35;
-/// A fountain that needs over this share takes the ten minutes from earlier programs. It is not sent while every lane
-/// has a [bearable](Need::bearable_min_share) minimum share.
-const DEAR_SHARE: f64 = 0.5;
-/// Lanes with [lean](Need::lean_min_share) minimum shares bring most of the classes, so beside them the fountain needs
-/// only this part of its minimum share.
-const MOP_UP_PART: f64 = 0.5;
-/// The fountain has the revocations too, so it and the lanes may take more than other minimum shares do.
-const MOST_TOGETHER: f64 = 0.99;
+/// The fountain has the revocations too, so haste may raise the minimum shares to more than they otherwise take.
+const MOST_WITH_HASTE: f64 = 0.99;
 /// They take less beside a new root or a revocation that it lacks.
 const MOST_BESIDE_URGENT: f64 = 0.85;
 /// A revocation has the beam until the fountain has it too, or until a later heartbeat than its own shows it to be this old.
@@ -47,12 +35,10 @@ pub fn min_shares(
     items: &mut Vec<Item>,
     needs: &[Need],
 ) -> Vec<f64> {
-    let is_allowed = !terms.holds_back && !terms.listeners.are_earlier;
+    let is_allowed = !terms.holds_back && !terms.listeners.are_plain;
     let plain = shares::min_shares(needs, items.len());
     let Some(takeover) = is_allowed.then(|| Takeover::of(view, config, items, needs)).flatten() else { return plain };
-    let is_dear = takeover.need(Lack::News, takeover.airtime_s(LATEST)).min_share() > DEAR_SHARE;
-    let least = |need: &Need| if is_dear { need.bearable_min_share() } else { 0.99 * need.min_share() };
-    let is_kept = takeover.served.iter().all(|it| plain[it.need.item] >= least(&it.need));
+    let is_kept = takeover.served.iter().all(|it| plain[it.need.item] >= 0.99 * it.need.min_share());
     if is_kept && !takeover.is_rush() {
         return plain;
     }
@@ -91,7 +77,7 @@ impl Carried<'_> {
     }
 }
 
-/// A need that the fountain meets for the programs that can read it.
+/// A need that the fountain meets.
 struct Served {
     need: Need,
     /// The age of its release.
@@ -178,49 +164,19 @@ impl<'a> Takeover<'a> {
         };
         let changes = if all_fit { CONTENT } else { LATEST };
         let mut min_shares = with(&[rounds, news, self.need(Lack::Changes, self.airtime_s(changes))], &is_promised);
-        let limit = if goes_first { MOST_TOGETHER } else { MOST_BESIDE_URGENT };
-
-        let mut shared = min_shares.clone();
-        shared[self.place] = min_shares[self.place].min(rounds.min_share().max(MOP_UP_PART * min_shares[self.place]));
-        raise(&mut shared, &self.lanes(Need::lean_min_share, |it| all_fit || it.need.group.is_typical), f64::INFINITY);
-        // While changes keep coming, trucks fall further behind than such lanes allow for.
-        if shared.iter().sum::<f64>() <= limit && self.busy_minutes(NEWS_S) < LEAST_ENTRIES {
-            min_shares = shared;
-        }
+        let limit = if goes_first { MOST_WITH_HASTE } else { MOST_BESIDE_URGENT };
         self.wishes(goes_first).iter().for_each(|wish| raise(&mut min_shares, wish, limit));
-        // What is not promised leaves a revocation what it would have had without the lanes.
         raise(&mut min_shares, &all.iter().copied().enumerate().collect(), all.iter().sum());
-        raise(&mut min_shares, &self.lanes(Need::min_share, |_| true), limit);
         min_shares
     }
 
-    /// What the promised minimum shares leave goes to these, in order.
-    fn wishes(&self, has_haste: bool) -> [Wish; 6] {
+    /// What the promised minimum shares leave goes to haste, and then to the lanes of revocations.
+    fn wishes(&self, has_haste: bool) -> [Wish; 2] {
         let hastes = HASTES.map(|(age_s, haste)| haste * self.airtime_s(Lacked { age_s, ..LATEST }));
         let min_share = self.need(Lack::News, hastes.into_iter().fold(0.0, f64::max)).min_share();
-        let haste = |is_due: bool| Wish::from_iter((is_due && has_haste).then_some((self.place, min_share)));
         let revocations = self.unserved.iter().filter(|it| it.lacks(Lack::Revocation));
         let revocations = revocations.map(|it| (it.item, it.group.weight * it.quick_share()));
-        let lanes = |min_share: fn(&Need) -> f64, age_s| {
-            self.lanes(min_share, |it| it.need.group.is_typical && it.age_s < age_s)
-        };
-        [
-            lanes(|it| STEADY_PART * it.min_share(), PROMISE_S),
-            haste(self.is_rush()),
-            revocations.collect(),
-            lanes(Need::min_share, NEWS_S),
-            lanes(Need::min_share, f64::INFINITY),
-            haste(true),
-        ]
-    }
-
-    /// By item, the largest minimum share of some served needs.
-    fn lanes(&self, min_share_of: fn(&Need) -> f64, is_counted: impl Fn(&&Served) -> bool) -> Wish {
-        let mut min_shares = Wish::new();
-        for Served { need, .. } in self.served.iter().filter(is_counted) {
-            shares::wish_for(&mut min_shares, need.item, min_share_of(need));
-        }
-        min_shares
+        [Wish::from_iter(has_haste.then_some((self.place, min_share))), revocations.collect()]
     }
 
     /// In how many minutes within this age changes have come. A batch counts once, since it says nothing of what follows.
@@ -233,7 +189,10 @@ impl<'a> Takeover<'a> {
     /// Trucks would be too far behind by then. A long one outlasts its changes, so that they can catch up.
     fn is_rush(&self) -> bool {
         let is_fast = |age_s: f64| self.busy_minutes(age_s) as f64 >= LEAST_ENTRIES as f64 * (age_s / RECENT_S).sqrt();
-        let news = self.lanes(Need::min_share, |it| it.need.group.is_typical && it.age_s < NEWS_S);
+        let mut news = Wish::new();
+        for Served { need, .. } in self.served.iter().filter(|it| it.need.group.is_typical && it.age_s < NEWS_S) {
+            shares::wish_for(&mut news, need.item, need.min_share());
+        }
         (is_fast(RECENT_S) || is_fast(NEWS_S))
             && news.into_values().fold(1.0, f64::min) * self.releases.len() as f64 > MOST_MIN_SHARES
     }

@@ -1,8 +1,8 @@
 //! Sends long frames in short coded slices while a neighbour says that it is [chopped](super::chop), and joins those of
 //! others. 802.11 fragments its frames beside a microwave oven for the same reason.
 //!
-//! A liar can say that too, and earlier releases cannot read slices. So *spells* of slices alternate with equal spells of
-//! whole frames, and the lie takes at most half of a sender's time.
+//! A liar can say that too, and slices cost more airtime. So *spells* of slices alternate with equal spells of whole
+//! frames, and the lie takes at most half of a sender's time.
 
 use std::collections::VecDeque;
 
