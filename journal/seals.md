@@ -29,10 +29,49 @@ These are worked out from the formats.
 
 An earlier gateway cannot read the new rows, so after a rollback each truck is reached at its next keepalive.
 
+## No wire without a word
+
+A fleet now mixes only with 0.2.0, so nothing has to trust an address. Until then a wire took unsealed requests before its word was agreed, and a truck gave its word up if only
+challenges came for 2 s, in case its gateway had been replaced by one without seals. A forger could use both against two current ends. In `forger_asks_before_a_wire_is_sealed`
+he drew 8 to 11 frames of symbols from 0.2.0 with one request after the first echo. After forged challenges in an outage, four trucks had been sent 25 to 824. He now draws none.
+
+| Option | Outcome |
+|---|---|
+| Delete only the giving up of the word | It leaves each new wire's first round trip, and a peer that never seals stays in that state for good. |
+| Take unsealed requests for a few seconds after the echo | It needs a timer that suits round trips of 10 ms and of 90 s, and the forger can repeat his request all day. |
+| Take no unsealed request, and keep the offer | Every new wire would lose its greeting, and so a round trip. |
+| **The same, and the truck picks the word and sends it with its first echo** | 0.2.0 already takes such an echo from a truck with a new port, so it needs no new frame. A new wire is sealed from its first frame, and loses no time. |
+
+The offer stays for trucks of 0.2.0, and for ends that name each other. A new wire of 0.2.0 loses its greeting. A gateway with rows calls it with the first reply, which costs
+one round trip. On other links it waits for its own retry, or its second keepalive after 4 s.
+
+A truck that is about to greet sends the usual echo whatever its limits are. A gateway calls any other sealed guest to learn its limits, which the greeting states anyway.
+
+The change also ended [a stall of wires with a long round trip](bugs/long-round-trip-stalls-a-new-wire.md), which we had not expected.
+
+### Peers that are too old
+
+An old truck cannot be told from one of 0.2.0 by its echo. Its polls show it, since 15 in 16 of their ids lack the mark. Such a poll gets no answer, so that the truck looks for
+another gateway. The row stays, so that it is counted once, and so does the offer, so that a forged poll cannot shut a truck of 0.2.0 out. A gauge would need a walk over all rows, so the count only rises.
+
+We ran real trucks of c853730 and 3f2bd40 for two minutes, one of each on a link with rows and on one without. Each link sent them under 200 bytes in all, and counted three
+peers, presumably because one truck took a new port. A new truck at a gateway of either release said that it gets only challenges.
+
+The third form of each push, for guests of 3f2bd40, went too. A guest that has stated no terms is now taken to be metered. Rows that c853730 saved open without a word, and are served from their next keepalive.
+
+The benchmark's light trucks and the tests' crowds now seal. So does the junk of hostile trucks, since unsealed junk is cheaper to drop and would have flattered the gateway. The benchmark has not been run again.
+
+These scripts tested only what was deleted, or ran an older program:
+
+| Script | Now |
+|---|---|
+| `sealed_truck_waits_at_an_earlier_gateway` | Deleted. It tested the giving up of the word |
+| `wire_to_an_earlier_truck_trusts_source_addresses`, `earlier_gateway_sends_other_classes_past_a_budget`, `earlier_writer_takes_turns_at_a_shortcut` | They run 0.2.0, and hold. The programs that had those faults are no longer supported |
+| The others about wires, radios and beams that ran c853730 or 3f2bd40 | They run 0.2.0 |
+
 ## What stays open
 
-- A wire with an earlier release at either end has no word.
-- A new wire has none until the truck's first frame after the first reply, which is at most 4 s later if nothing is lost. Forged challenges during an outage of over 2 s make a wire new again.
 - A blind guess passes once in 2^28 tries, or 2^24 for a keepalive. The forger does not learn which one passed.
 - A forger can fill a truck's bill with his own bytes, and the budget counts those that look like the peer's statements or symbols.
+- A forged poll in the first round trip of a truck of 0.2.0 adds one to the count of peers that are too old.
 - The word outlasts a change of the truck's port or address, so a listener at the gateway can tell that both are one truck.

@@ -8,6 +8,7 @@ use arbitrary::Arbitrary;
 use driftcast::link::control::{self, Control, Terms};
 use driftcast::link::cookie::Cookies;
 use driftcast::link::gateway::{Bulletin, Desk, Editions, Editor, Pass, Shared, Target, saved};
+use driftcast::link::seal::Seal;
 use driftcast_core::node::{LinkConfig, LinkKind};
 use driftcast_store::locked;
 
@@ -16,6 +17,8 @@ use super::support::station::Station;
 use super::{Edit, edited, input, pick};
 
 pub const WIRE: LinkConfig = LinkConfig { kind: LinkKind::Wire, rate_bps: 100_000_000, mtu: 1_400, frame_overhead: 28 };
+/// The word of all guests.
+pub const SEAL: Seal = Seal::Agreed([0xA1, 2, 3, 4]);
 
 /// A gateway whose datagrams go into a list.
 pub struct Office {
@@ -42,7 +45,12 @@ impl Office {
         saved::write(&self.shared.rows, Some(&told), true)
     }
 
+    /// Takes a frame with its trailer. A keepalive must have the word in its id.
     pub fn take(&mut self, from: Target, frame: &[u8]) -> Option<Pass> {
+        self.take_datagram(from, &SEAL.sealed(frame))
+    }
+
+    pub fn take_datagram(&mut self, from: Target, frame: &[u8]) -> Option<Pass> {
         self.desk.begin(self.station.now.uptime);
         let pass = self.desk.take(from, frame);
         self.collect();
@@ -70,8 +78,12 @@ impl Office {
     }
 
     pub fn admit(&mut self, guest: Target) {
-        let cookie = self.shared.bulletin().cookies.make(self.station.now.uptime, guest.0);
-        self.take(guest, &Control::Echo(cookie).to_frame());
+        self.take(guest, &self.echo(guest));
+    }
+
+    /// The echo of a good cookie, without a word.
+    pub fn echo(&self, guest: Target) -> Vec<u8> {
+        Control::Echo(self.shared.bulletin().cookies.make(self.station.now.uptime, guest.0)).to_frame()
     }
 
     pub fn guests(&self) -> BTreeSet<Target> {
@@ -101,6 +113,9 @@ enum Step {
         shift: u8,
     },
     Admit(u8),
+    /// A truck of 0.2.0 comes in so.
+    AdmitUnsealed(u8),
+    Unsealed(u8, Vec<u8>),
     Import(u8),
     Datagram(u8, Vec<u8>),
     Genuine(u8, u16, Vec<Edit>),
@@ -123,32 +138,37 @@ pub fn gateway(data: &[u8]) {
     for step in input::<Vec<Step>>(data).into_iter().take(24) {
         office.station.node.start_counting(office.station.now);
         office.pass(0);
-        let mut heard = None;
+        let (mut heard, id) = (None, SEAL.keepalive_id(1).unwrap());
+        let seal = if matches!(step, Step::Unsealed(..)) { Seal::None } else { SEAL };
         match step {
             Step::Wait { micros, shift } => office.pass((micros >> (shift % 32)).into()),
             Step::Admit(number) => {
                 admitted.insert(few(number));
                 office.admit(few(number));
             }
+            Step::AdmitUnsealed(number) => {
+                admitted.insert(few(number));
+                office.take_datagram(few(number), &office.echo(few(number)));
+            }
             Step::Import(parcel) => {
                 office.station.import(pick(&SCENE.parcels, parcel).clone());
                 office.pass(0);
             }
-            Step::Datagram(from, frame) => heard = Some((from, frame)),
+            Step::Datagram(from, frame) | Step::Unsealed(from, frame) => heard = Some((from, frame)),
             Step::Genuine(from, frame, edits) => {
                 heard = Some((from, edited(pick::<Vec<_>>(&SCENE.frames, frame), &edits)))
             }
             Step::Keepalive(from, (pause_us, is_quiet, digest, heartbeat_after)) => {
                 let terms =
                     Terms { pause_us: pause_us.into(), is_quiet, is_metered: from > 127, digest, heartbeat_after };
-                heard = Some((from, Control::Keepalive { id: 1, terms }.to_frame()));
+                heard = Some((from, Control::Keepalive { id, terms }.to_frame()));
             }
             Step::Gaps(from, edits) => {
                 let mut frame = Vec::new();
                 control::write_gaps(&office.station.node.gaps(), &mut frame);
                 let digest = Terms::digest_of(office.station.node.digest());
                 let terms = Terms { pause_us: 1, is_quiet: false, is_metered: false, digest, heartbeat_after: None };
-                Control::Keepalive { id: 1, terms }.write(&mut frame);
+                Control::Keepalive { id, terms }.write(&mut frame);
                 heard = Some((from, edited(&frame, &edits)));
             }
             Step::Ack { pushed, from, edits } => {
@@ -163,7 +183,8 @@ pub fn gateway(data: &[u8]) {
                 assert!(!edits.is_empty() || office.guests() == guests);
             }
         }
-        heard.iter().for_each(|(from, frame)| _ = office.take(few(*from), frame));
+        let heard = heard.map(|(from, frame)| (from, seal.sealed(&frame)));
+        heard.iter().for_each(|(from, frame)| _ = office.take_datagram(few(*from), frame));
         let mut owed = heard.map(|(from, frame)| (few(from), frame.len()));
         for (to, frame) in std::mem::take(&mut office.sent) {
             assert!(admitted.contains(&to) || owed.take().is_some_and(|(from, len)| from == to && frame.len() <= len));

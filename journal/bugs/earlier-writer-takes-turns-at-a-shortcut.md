@@ -6,4 +6,4 @@ Script: `earlier_writer_takes_turns_at_a_shortcut`.
 - **How it showed.** With a writer of c853730 beside a new one, the head changed eight times in 130 idle seconds.
 - **Cause.** The new one [always names the shortcut](rejected-successor-hides-revocation-in-mirror.md), and the old one takes it out.
 - **Fix.** None. Giving way would hide the revocation again, which is worse than a head that changes until both are upgraded.
-- **Test.** The script is expected to fail.
+- **Test.** c853730 is no longer supported. The script runs 0.2.0, and holds.

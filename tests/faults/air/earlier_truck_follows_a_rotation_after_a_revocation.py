@@ -1,4 +1,4 @@
-"""A revocation and a routine release are published, and a rotation follows. The trucks run release c853730.
+"""A revocation and a routine release are published, and a rotation follows. The trucks run 0.2.0.
 Right: they get the newest release by wire, mirror and parcel, and report no problem with a link. With --control there is no rotation.
 Usage: earlier_truck_follows_a_rotation_after_a_revocation.py DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""
 
@@ -8,9 +8,9 @@ import subprocess
 from rigs.successors import LARGE, REVOKED, begin
 from rigs.wires import CONTROL, device, done, has, issuer, need, procs, publish, run, until
 
-EARLIER = os.environ.get("DRIFTCAST_C853730")
+EARLIER = os.environ.get("DRIFTCAST_8E85C00")
 LINKS = {"wired": "udp://127.0.0.1:0?peer=127.0.0.1:7001", "mirrored": "http://127.0.0.1:8080"}
-need(EARLIER, "DRIFTCAST_C853730 is not set")
+need(EARLIER, "DRIFTCAST_8E85C00 is not set")
 begin()
 publish("rev", REVOKED, "--urgent")
 publish("rev", LARGE)

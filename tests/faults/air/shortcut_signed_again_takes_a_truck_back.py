@@ -1,6 +1,6 @@
 """A rotation signs a revocation again below its routine successor. A parcel is cut down to that shortcut, whose version is above all of
 the old key's. Right (B3, D2): a truck that lacks the revocation takes it. None takes it that has had the successor, or a later
-revocation which the issuer has forgotten, and nor does one with the new trust file. That holds for the released programs too.
+revocation which the issuer has forgotten, and nor does one with the new trust file. That holds for 0.2.0 too.
 The successor's holder reports no dispute. With --control the parcel is whole.
 Usage: shortcut_signed_again_takes_a_truck_back.py DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""
 
@@ -60,7 +60,7 @@ run("issuer export iss rotated")
 if not CONTROL:
     Path("rotated").write_bytes(without_newest(read("rotated")))
 wrong = []
-for place, program in enumerate([BIN, *filter(None, map(os.environ.get, ("DRIFTCAST_C853730", "DRIFTCAST_3F2BD40")))]):
+for place, program in enumerate([BIN, os.environ["DRIFTCAST_8E85C00"]]):
     for had, due in ("first", ROUTINE if CONTROL else REVOKED), ("routine", ROUTINE), ("forgotten", FORGOTTEN):
         wrong += [f"{had}{place}"] * (after(program, f"{had}{place}", "trust.json", had, "rotated") != due)
     wrong += [f"new{place}"] * (after(program, f"new{place}", "iss/trust.json", "rotated") == REVOKED)

@@ -1,6 +1,6 @@
-"""An issuer beams 50 classes of 100 bytes and one of 200 KB at 4 kbit/s, which gives its beam a fountain. This program and 3f2bd40 both listen.
-Right: both have everything within ten minutes, and 3f2bd40 finds no frame malformed and asks for no upgrade.
-Usage: earlier_program_listens_beside_a_fountain.py DRIFTCAST, with DRIFTCAST_3F2BD40 set.  Exit 0: right; 1: fault; 2: could not test."""
+"""An issuer beams 50 classes of 100 bytes and one of 200 KB at 4 kbit/s, which gives its beam a fountain. This program and 0.2.0 both listen.
+Right: both have everything within ten minutes, and 0.2.0 finds no frame malformed and asks for no upgrade.
+Usage: earlier_program_listens_beside_a_fountain.py DRIFTCAST, with DRIFTCAST_8E85C00 set.  Exit 0: right; 1: fault; 2: could not test."""
 
 import os
 import socket
@@ -10,8 +10,8 @@ from rigs import wires
 from rigs.wires import device, done, fleet, has, issuer, need, publish, status
 
 FOUNTAIN_PARTS = (0x08, 0x09)
-THIS, EARLIER = wires.BIN, os.environ.get("DRIFTCAST_3F2BD40", "")
-need(os.path.isfile(EARLIER), "DRIFTCAST_3F2BD40 must name the earlier program")
+THIS, EARLIER = wires.BIN, os.environ.get("DRIFTCAST_8E85C00", "")
+need(os.path.isfile(EARLIER), "DRIFTCAST_8E85C00 must name the earlier program")
 fleet()
 bundles = {f"zone{n}": os.urandom(100) for n in range(50)}
 for name, data in bundles.items():

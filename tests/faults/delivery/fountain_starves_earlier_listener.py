@@ -1,6 +1,6 @@
-"""An issuer beams 44 classes of 200 KB at 4 kbit/s, and each has just grown by 400 bytes. A listener of 3f2bd40 has the versions before.
+"""An issuer beams 44 classes of 200 KB at 4 kbit/s, and each has just grown by 400 bytes. A listener of 0.2.0 has the versions before.
 Right: it has every change within ten minutes, beside a fountain. With --control the beam has `capsules=off`.
-Usage: fountain_starves_earlier_listener.py DRIFTCAST [--control], with DRIFTCAST_3F2BD40 set.  Exit 0: right; 1: fault; 2: could not test."""
+Usage: fountain_starves_earlier_listener.py DRIFTCAST [--control], with DRIFTCAST_8E85C00 set.  Exit 0: right; 1: fault; 2: could not test."""
 
 import os
 import socket
@@ -10,8 +10,8 @@ from rigs import cluster
 from rigs.cluster import CONTROL, active, done, must, need, publish, start, until
 
 FOUNTAIN_PARTS = (0x08, 0x09)
-THIS, EARLIER = cluster.BIN, os.environ.get("DRIFTCAST_3F2BD40", "")
-need(os.path.isfile(EARLIER), "DRIFTCAST_3F2BD40 must name the earlier program")
+THIS, EARLIER = cluster.BIN, os.environ.get("DRIFTCAST_8E85C00", "")
+need(os.path.isfile(EARLIER), "DRIFTCAST_8E85C00 must name the earlier program")
 must("issuer init A --stamp-bits 4")
 bundles = {f"zone{n}": os.urandom(200_000) for n in range(44)}
 for name, data in bundles.items():

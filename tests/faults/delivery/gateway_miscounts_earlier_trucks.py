@@ -1,6 +1,6 @@
-"""A gateway has three trucks of 3f2bd40, of which one has a budget and one has a check that fails. A gateway of 3f2bd40 has a truck of today's.
-Right: `fleet report` counts the first three as they are, and names the earlier gateway, whose truck still gets each release.
-Usage: gateway_miscounts_earlier_trucks.py DRIFTCAST, with DRIFTCAST_3F2BD40 set.  Exit 0: right; 1: fault; 2: could not test."""
+"""A gateway has three trucks of 0.2.0, of which one has a budget and one has a check that fails. A gateway of 0.2.0 has a truck of today's.
+Right: `fleet report` counts all four as they are.
+Usage: gateway_miscounts_earlier_trucks.py DRIFTCAST, with DRIFTCAST_8E85C00 set.  Exit 0: right; 1: fault; 2: could not test."""
 
 import json
 import os
@@ -9,8 +9,8 @@ import time
 from rigs import wires
 from rigs.wires import device, done, fleet, has, issuer, need, publish, run, until
 
-EARLIER = os.environ.get("DRIFTCAST_3F2BD40")
-need(EARLIER, "DRIFTCAST_3F2BD40 is needed")
+EARLIER = os.environ.get("DRIFTCAST_8E85C00")
+need(EARLIER, "DRIFTCAST_8E85C00 is needed")
 DIAL = "udp://127.0.0.1:0?peer=127.0.0.1:"
 fleet()
 issuer("udp://127.0.0.1:7400")
@@ -30,7 +30,7 @@ def report():
 
 def counted():
     guests = report()["releases"][0]["guests"]
-    return [guests["current"], guests["behind"], guests["sample"]]
+    return [guests["current"], guests["rejected"], guests["sample"]]
 
 
 seconds = []
@@ -41,17 +41,14 @@ for name, size, flags in [
     ("list", 900, ""),
     ("zones", 900, ""),
 ]:
-    data, right = os.urandom(size), [2, 1, 3] if name == "list" else [3, 0, 3]
+    data, right = os.urandom(size), [3, 1, 4] if name == "list" else [4, 0, 4]
     time.sleep(3)
     publish(name, data, flags)
     if not until(lambda: all(has(truck, name, data) for truck in ["plain", "metered", "new-at-old"]), 60):
         done(False, f"{name} did not arrive")
     began = time.time()
-    # An earlier truck reports at least every two minutes.
-    # While it lacks `list`, it may never say that it has a routine release of another class, and is then unknown.
-    allowed = [right, [2, 0, 3]] if (name, flags) == ("zones", "") else [right]
-    if not until(lambda: counted() in allowed, 150):
-        done(False, f"{name}: current, behind and all are counted as {counted()}, and are {right}")
+    if not until(lambda: counted() == right, 150):
+        done(False, f"{name}: current, rejected and all are counted as {counted()}, and are {right}")
     seconds.append(round(time.time() - began, 1))
 problem = report()["sources"][1]["problem"]
-done("too old" in problem, f"each count was right after {seconds} s; of the earlier gateway it says: {problem}")
+done(not problem, f"each count was right after {seconds} s; of the earlier gateway it says: {problem}")

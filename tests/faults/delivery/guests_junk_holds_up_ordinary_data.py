@@ -7,9 +7,10 @@ import socket
 import time
 from contextlib import suppress
 
+from rigs.gateways import WORD, echo
 from rigs.wires import CONTROL, device, done, fleet, has, issuer, need, publish, status, until
 
-CHALLENGE, ECHO, GATEWAY = 0xF0, 0xF1, ("127.0.0.1", 7402)
+CHALLENGE, GATEWAY = 0xF0, ("127.0.0.1", 7402)
 fleet()
 issuer("udp://127.0.0.1:7401")
 device("gateway", "udp://127.0.0.1:7402?budget=1MB", "udp://127.0.0.1:0?peer=127.0.0.1:7401")
@@ -21,13 +22,13 @@ def is_admitted():
     stranger.sendto(b"\xf2" * 9, GATEWAY)
     with suppress(TimeoutError):
         if (reply := stranger.recv(2000))[0] == CHALLENGE:
-            stranger.sendto(bytes([ECHO]) + reply[1:], GATEWAY)
+            stranger.sendto(echo(reply), GATEWAY)
     return status("gateway")["transports"][0]["peers"] == 1
 
 
 def has_flooded():
     for _ in range(100):
-        stranger.sendto(b"\x7f" * 1400, GATEWAY)
+        stranger.sendto(b"\x7f" * 1396 + WORD, GATEWAY)
         time.sleep(0.001)
     return status("gateway")["transports"][0]["received_bytes"] > 2_000_000
 

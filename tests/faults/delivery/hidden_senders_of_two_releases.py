@@ -1,14 +1,14 @@
 """Four holders along a road cannot hear each other. Each has a truck of its own, and one more stands between each two.
-The first two holders run today's program and the others 3f2bd40, and the trucks run both, so old holders are told of jams.
+The first two holders run today's program and the others 0.2.0, and the trucks run both.
 Right: every truck gets the bundle.
-Usage: hidden_senders_of_two_releases.py DRIFTCAST, with DRIFTCAST_3F2BD40 set.  Exit 0: right; 1: fault; 2: could not test."""
+Usage: hidden_senders_of_two_releases.py DRIFTCAST, with DRIFTCAST_8E85C00 set.  Exit 0: right; 1: fault; 2: could not test."""
 
 import os
 
 from rigs.radios import Medium, daemon, done, fleet, has, must, need, now, publish, until
 
-EARLIER = os.environ.get("DRIFTCAST_3F2BD40")
-need(EARLIER, "DRIFTCAST_3F2BD40 is needed")
+EARLIER = os.environ.get("DRIFTCAST_8E85C00")
+need(EARLIER, "DRIFTCAST_8E85C00 is needed")
 HOLDERS = ["new-a", "new-b", "old-c", "old-d"]
 TRUCKS = {"old-1": [0], "new-2": [0, 1], "new-3": [1], "old-4": [1, 2], "new-5": [2], "new-6": [2, 3], "old-7": [3]}
 fleet()

@@ -1,4 +1,4 @@
-"""Right: an idle truck gets each release unasked, whichever of it and its gateway runs 3f2bd40. That includes new keys, a release too
+"""Right: an idle truck gets each release unasked, whichever of it and its gateway runs 0.2.0. That includes new keys, a release too
 long for a push, a truck with small frames, and today's gateway after a kill. Each comes long before the truck's next poll.
 Usage: idle_trucks_of_two_releases_miss_a_push.py DRIFTCAST.  Exit 0: right; 1: fault; 2: could not test."""
 
@@ -9,8 +9,8 @@ import time
 from rigs import wires
 from rigs.wires import device, done, fleet, has, issuer, need, publish, run, status, until
 
-EARLIER = os.environ.get("DRIFTCAST_3F2BD40")
-need(EARLIER, "DRIFTCAST_3F2BD40 is needed")
+EARLIER = os.environ.get("DRIFTCAST_8E85C00")
+need(EARLIER, "DRIFTCAST_8E85C00 is needed")
 UPLINK, TRUCK = "udp://127.0.0.1:0?peer=127.0.0.1:7400", "udp://127.0.0.1:0?peer=127.0.0.1:"
 TRUCKS = ["old", "old-narrow", "new", "new-narrow", "new-at-old"]
 dice = random.Random(1)

@@ -1,7 +1,7 @@
-"""A beam, a gateway, a budget and a radio each serve a canary, an outsider and a truck of 3f2bd40. A mirror serves the first two.
+"""A beam, a gateway, a budget and a radio each serve a canary, an outsider and a truck of 0.2.0. A mirror serves the first two.
 A rewrite is staged and then cancelled by a revocation. Then a step is staged and promoted.
 Right: only canaries run a staged bundle, and the revocation costs no truck a tenth of a bundle.
-Usage: rollouts_on_every_link_beside_earlier_program.py DRIFTCAST, with DRIFTCAST_3F2BD40 set.  Exit 0: right; 1: fault; 2: could not test."""
+Usage: rollouts_on_every_link_beside_earlier_program.py DRIFTCAST, with DRIFTCAST_8E85C00 set.  Exit 0: right; 1: fault; 2: could not test."""
 
 import json
 import os
@@ -10,8 +10,8 @@ import time
 from rigs import mirrors
 from rigs.radios import Medium, daemon, done, fleet, has, must, need, publish, start, until
 
-EARLIER, SIZE = os.environ.get("DRIFTCAST_3F2BD40"), 300_000
-need(EARLIER, "DRIFTCAST_3F2BD40 is needed")
+EARLIER, SIZE = os.environ.get("DRIFTCAST_8E85C00"), 300_000
+need(EARLIER, "DRIFTCAST_8E85C00 is needed")
 KINDS = {"old": (EARLIER, ""), "outsider": (None, ""), "canary": (None, "--group canary")}
 LINKS = {
     "beam": "udp://127.0.0.1:760{}?direction=receive",

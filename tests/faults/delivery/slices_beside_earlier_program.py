@@ -1,8 +1,8 @@
-"""A holder sends slices on a radio that it shares with a truck of 3f2bd40, which cannot read them. On one radio a liar that the
+"""A holder sends slices on a radio that it shares with a truck of 0.2.0. On one radio a liar that the
 holder cannot hear chops another truck. On a second, a liar that both hear only claims to be chopped.
 Right: on both, bundles pass between the two programs each way, the chopped truck gets its bundle, and the false claim leaves the
 holder's whole frames at least a quarter of its airtime.
-Usage: slices_beside_earlier_program.py DRIFTCAST, with DRIFTCAST_3F2BD40 set.  Exit 0: right; 1: fault; 2: could not test."""
+Usage: slices_beside_earlier_program.py DRIFTCAST, with DRIFTCAST_8E85C00 set.  Exit 0: right; 1: fault; 2: could not test."""
 
 import os
 import threading
@@ -10,8 +10,8 @@ import time
 
 from rigs.radios import Medium, daemon, done, fleet, has, must, need, now, publish, until
 
-EARLIER = os.environ.get("DRIFTCAST_3F2BD40")
-need(EARLIER, "DRIFTCAST_3F2BD40 is needed")
+EARLIER = os.environ.get("DRIFTCAST_8E85C00")
+need(EARLIER, "DRIFTCAST_8E85C00 is needed")
 SLICE, LABEL, OVERHEAD = 0x10, 0x80, 60
 CHOPPED = b"\x11\x00"
 # This is the advert of a device that knows no release.

@@ -1,4 +1,4 @@
-"""Ten trucks of 3f2bd40 idle at a gateway. It is killed, a revocation is published, and it restarts with a damaged table of rows.
+"""Ten trucks of 0.2.0 idle at a gateway. It is killed, a revocation is published, and it restarts with a damaged table of rows.
 Right: every truck has the revocation within 70 s, which allows for its next poll. With --control the table is sound."""
 
 import time
@@ -7,7 +7,7 @@ from pathlib import Path
 from rigs.offices import earlier, must, start
 from rigs.wires import CONTROL, device, done, fleet, has, issuer, need, publish, until
 
-OLD, TRUCKS = earlier("DRIFTCAST_3F2BD40"), [f"truck{number}" for number in range(10)]
+OLD, TRUCKS = earlier("DRIFTCAST_8E85C00"), [f"truck{number}" for number in range(10)]
 LINKS = "udp://127.0.0.1:0?peer=127.0.0.1:7400", "udp://127.0.0.1:7402"
 lacking = lambda bundle: [name for name in TRUCKS if not has(name, "rev", bundle)]
 fleet(), publish("rev", b"allow all"), issuer("udp://127.0.0.1:7400")

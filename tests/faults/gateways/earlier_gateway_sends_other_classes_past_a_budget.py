@@ -1,4 +1,4 @@
-"""A truck with a budget of 20 kB a day takes one class from a gateway of 3f2bd40. Ten other classes get eight revocations each.
+"""A truck with a budget of 20 kB a day takes one class from a gateway of 0.2.0. Ten other classes get eight revocations each.
 Right: the link carries no more than its budget. With --control the gateway is of this release."""
 
 import os
@@ -8,7 +8,7 @@ from rigs.gateways import Nat
 from rigs.offices import earlier, must, start
 from rigs.wires import CONTROL, device, done, fleet, has, issuer, need, publish, until
 
-PROGRAM = None if CONTROL else earlier("DRIFTCAST_3F2BD40")
+PROGRAM = None if CONTROL else earlier("DRIFTCAST_8E85C00")
 fleet(), publish("rev", b"deny 1"), issuer("udp://127.0.0.1:7400")
 must("device init gw --trust trust.json", PROGRAM)
 start("device run gw --trust trust.json --link udp://127.0.0.1:7402 --link udp://127.0.0.1:0?peer=127.0.0.1:7400", PROGRAM)

@@ -1,4 +1,4 @@
-"""A gateway that starts without its DATA gives a truck of 3f2bd40 a revocation at that truck's next poll.
+"""A gateway that starts without its DATA gives a truck of 0.2.0 a revocation at that truck's next poll.
 
 With --control, the truck runs this release.
 """
@@ -11,8 +11,8 @@ import time
 
 from rigs.cluster import BIN, CONTROL, ENV, active, device, done, link, must, need, procs, publish, start, status, until
 
-program = BIN if CONTROL else os.environ.get("DRIFTCAST_3F2BD40")
-need(program, "DRIFTCAST_3F2BD40 is needed")
+program = BIN if CONTROL else os.environ.get("DRIFTCAST_8E85C00")
+need(program, "DRIFTCAST_8E85C00 is needed")
 must("issuer init issuer --stamp-bits 8")
 shutil.copy("issuer/trust.json", ".")
 publish("issuer", "rev", b"deny 1\n")

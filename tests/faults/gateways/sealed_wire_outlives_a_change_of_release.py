@@ -1,4 +1,4 @@
-"""A truck and its gateway both have fixed ports. One after the other, each is replaced by c853730, by 3f2bd40 and by this release, while
+"""A truck and its gateway both have fixed ports. One after the other, each is replaced by 0.2.0 and by this release, while
 the other runs on. That is done with the truck as a guest, and with ends that name each other.
 Right: a revocation of 50 kB crosses after each change. In the control every start is of this release.
 Usage: SCRIPT DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""
@@ -9,8 +9,8 @@ import time
 
 from rigs.wires import BIN, CONTROL, device, done, fleet, has, issuer, need, publish, stop, until
 
-EARLIER = [BIN if CONTROL else os.environ.get(name) for name in ("DRIFTCAST_C853730", "DRIFTCAST_3F2BD40")]
-need(all(EARLIER), "the earlier releases are not given")
+EARLIER = BIN if CONTROL else os.environ.get("DRIFTCAST_8E85C00")
+need(EARLIER, "DRIFTCAST_8E85C00 is not set")
 running, starts = {}, []
 
 
@@ -20,9 +20,7 @@ def replace(role, program, links):
     starts.append(name := f"{role}{len(starts)}")
     made = subprocess.run([program, "device", "init", name, "--trust", "trust.json"], capture_output=True)
     need(made.returncode == 0, made.stderr)
-    # 3f2bd40 has no `nat`.
-    own = [link.removesuffix("&nat=12s") if program == EARLIER[1] else link for link in links[role]]
-    running[role] = name, device(name, *own, executable=program)
+    running[role] = name, device(name, *links[role], executable=program)
 
 
 def revoke(story):
@@ -44,7 +42,7 @@ for naming in ("", "&peer=127.0.0.1:7404"):
         replace(role, BIN, links)
     revoke("at first")
     for role in links:
-        for program in (BIN, EARLIER[0], BIN, EARLIER[1], BIN):
+        for program in (BIN, EARLIER, EARLIER, BIN):
             replace(role, program, links)
             revoke(f"after {role} became {program}{naming}")
 done(True, f"a revocation crossed after each of {len(starts)} starts")

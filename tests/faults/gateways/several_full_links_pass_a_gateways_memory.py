@@ -5,6 +5,7 @@ import contextlib
 import re
 import socket
 
+from rigs.gateways import echo
 from rigs.wires import CONTROL, device, done, fleet, has, issuer, need, publish, status, until
 
 PORTS, BATCH = range(7402, 7418), 100
@@ -22,7 +23,7 @@ for own_port in range(10_000, 10_000 + 26_000 // BATCH):
         with guest, contextlib.suppress(TimeoutError):
             for _ in crowded:
                 challenge, link = guest.recvfrom(100)
-                guest.sendto(b"\xf1" + challenge[1:], link)
+                guest.sendto(echo(challenge), link)
     if gateway.poll() is not None:
         done(False, f"the gateway ended with {gateway.poll()}")
     most_bytes = max(most_bytes, 1024 * int(re.search(r"RssAnon:\s*(\d+)", open(f"/proc/{gateway.pid}/status").read())[1]))

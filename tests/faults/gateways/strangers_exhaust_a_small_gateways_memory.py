@@ -7,7 +7,7 @@ import contextlib
 import resource
 import socket
 
-from rigs.gateways import guests
+from rigs.gateways import WORD, echo, guests
 from rigs.wires import CONTROL, device, done, fleet, has, issuer, need, publish, until
 
 GATEWAY, BATCH = ("127.0.0.1", 7402), 50
@@ -35,7 +35,7 @@ for first in range(10_000, 50_000, BATCH):
     for stranger in strangers:
         with stranger, contextlib.suppress(TimeoutError):
             challenge = stranger.recv(100)
-            for frame in [] if CONTROL else [b"\xf1" + challenge[1:], b"\xf2" + bytes(4) + b"\x0d" + bytes(3)]:
+            for frame in [] if CONTROL else [echo(challenge), b"\xf2" + WORD + b"\x0d" + bytes(3)]:
                 stranger.sendto(frame, GATEWAY)
 publish("rev", b"deny 2\n", "--urgent")
 until(lambda: has("truck", "rev", b"deny 2\n") or gateway.poll() is not None, 90)

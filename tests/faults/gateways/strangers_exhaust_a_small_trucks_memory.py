@@ -6,7 +6,7 @@ Usage: SCRIPT DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test
 import resource
 import socket
 
-from rigs.gateways import Nat, guests
+from rigs.gateways import Nat, echo, guests
 from rigs.wires import CONTROL, device, done, fleet, has, issuer, need, publish, read, until
 
 
@@ -33,7 +33,7 @@ for count, port in enumerate(range(10_000, 26_000), 1):
                 break
             continue
         if not CONTROL:
-            stranger.sendto(b"\xf1" + challenge[1:], nat.truck)
+            stranger.sendto(echo(challenge), nat.truck)
 publish("rev", b"deny 2\n", "--urgent")
 until(lambda: has("truck", "rev", b"deny 2\n") or truck.poll() is not None, 60)
 if truck.poll() is not None:

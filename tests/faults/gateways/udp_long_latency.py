@@ -1,5 +1,5 @@
 """A two-way 4 kbit/s UDP link with a 10 s round trip, as on NB-NTN, must not cost twice the bytes of one with no delay.
-The truck must have its bundle within a minute. Instead it mostly takes 67 s, where c853730 takes 32. `--control` has no delay.
+The truck must have its bundle within a minute. `--control` has no delay.
 
 Usage: udp_long_latency.py DRIFTCAST. Exits 0 if the product behaves rightly, and 1 if not.
 """

@@ -1,4 +1,4 @@
-"""A truck of c853730 with `budget=1MB` takes one small class, and idles at a gateway. Copies of another truck's request for a large class
+"""A truck of 0.2.0 with `budget=1MB` takes one small class, and idles at a gateway. Copies of another truck's request for a large class
 reach the gateway from the idle truck's address.
 Right: the gateway sends the truck no more than was forged, or so. With --control nothing is forged."""
 
@@ -9,7 +9,7 @@ from rigs.gateways import Nat
 from rigs.offices import earlier, must, start
 from rigs.wires import CONTROL, device, done, fleet, has, issuer, need, publish, stop, until
 
-OLD, MAPS = earlier("DRIFTCAST_C853730"), os.urandom(2_000_000)
+OLD, MAPS = earlier("DRIFTCAST_8E85C00"), os.urandom(2_000_000)
 
 
 def truck(name, rest):

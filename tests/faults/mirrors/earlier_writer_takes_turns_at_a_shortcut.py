@@ -1,6 +1,6 @@
-"""An issuer and a gateway of c853730 write one folder. A revocation is followed by a small routine release, and then nothing is
-published. Right: the head comes to rest, since writers never undo each other's work. The gateway instead drops the revocation
-from the head every minute, and the issuer puts it back. With --control the gateway has the issuer's program.
+"""An issuer and a gateway of 0.2.0 write one folder. A revocation is followed by a small routine release, and then nothing is
+published. Right: the head comes to rest, since writers never undo each other's work.
+With --control the gateway has the issuer's program.
 Usage: earlier_writer_takes_turns_at_a_shortcut.py DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""
 
 import os
@@ -9,8 +9,8 @@ import time
 
 from rigs.wires import BIN, CONTROL, done, fleet, has, issuer, need, procs, publish, read, run, until
 
-earlier = BIN if CONTROL else os.environ.get("DRIFTCAST_C853730")
-need(earlier, "set DRIFTCAST_C853730")
+earlier = BIN if CONTROL else os.environ.get("DRIFTCAST_8E85C00")
+need(earlier, "set DRIFTCAST_8E85C00")
 fleet()
 issuer("udp://127.0.0.1:7001", more="--mirror mirror")
 for line in ("device init gateway", "device run gateway --mirror mirror --link=udp://127.0.0.1:7002?peer=127.0.0.1:7001"):

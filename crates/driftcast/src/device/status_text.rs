@@ -103,6 +103,12 @@ impl Overview {
         problems.extend(untold.map(ToString::to_string).collect::<Vec<_>>());
         for link in &self.report.transports {
             problems.extend(link.problem.iter().map(|problem| format!("{}: {problem}", link.name)));
+            if let count @ 1.. = link.too_old_peers {
+                problems.push(format!(
+                    "{}: {count} peer(s) were refused as too old; upgrade them to 0.2.0 or later",
+                    link.name
+                ));
+            }
         }
         problems
     }

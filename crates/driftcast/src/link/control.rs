@@ -67,17 +67,18 @@ pub(super) fn count_frame(received_bytes: u32, len: usize) -> u32 {
 pub enum Control {
     /// Sent to an unknown address, which must echo the cookie to be served.
     Challenge(Cookie),
-    /// The answer to a challenge.
+    /// The answer to a challenge, without its seal. A new wire of 0.2.0 has none.
     Echo(Cookie),
-    /// The same from an end that already has a word for this wire, and keeps it.
+    /// The same with its seal, which sets the wire's word.
     SealedEcho(Cookie, Word),
-    /// A sealed echo from an end that has the usual frame size and rate, and so need not be called to state them.
+    /// A sealed echo from an end that need not be called to state its frame size and rate. They are the usual ones, or
+    /// its greeting follows.
     UsualEcho(Cookie, Word),
     /// Draws a report from a peer that knows us, and a challenge from one that does not.
     Poll { id: u32, padded_to: usize },
     /// The answer to a poll. The count of bytes wraps.
     Report { id: u32, received_bytes: u32 },
-    /// A poll with terms in place of its padding, so an earlier release answers it with a report.
+    /// A poll with terms in place of its padding.
     Keepalive { id: u32, terms: Terms },
     /// The answer to a keepalive: a report, and the age of its sender's newest heartbeat. A *crowded* gateway
     /// has thousands of idle guests, and is not to be told by each of them what another gateway has pushed.

@@ -99,6 +99,9 @@ pub struct TransportReport {
     pub dropped_frames: u64,
     /// Unconfigured UDP peers that lost their place in a full table.
     pub evicted_peers: u64,
+    /// UDP peers that were refused because they run a program before 0.2.0. Each counts once while it keeps its address.
+    #[serde(default)]
+    pub too_old_peers: u64,
     /// `None` if it has no budget.
     pub budget_left_bytes: Option<u64>,
 }

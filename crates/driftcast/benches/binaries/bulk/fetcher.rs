@@ -9,6 +9,7 @@ use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::time::{Duration, Instant};
 
 use driftcast::link::control::Control;
+use driftcast::link::seal::Seal;
 use driftcast_core::Version;
 use driftcast_core::payload::{Branch, Geometry, PayloadSpec, ProofError, Tree};
 use driftcast_core::statement::{Head, Kind};
@@ -17,6 +18,7 @@ use quinn_udp::{RecvMeta, UdpSocketState};
 use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
 
 const HEADER_BYTES: usize = 28;
+const SEAL: Seal = Seal::Agreed([0xA1, 2, 3, 4]);
 /// As in a real node, a request covers this much, and is renewed when a quarter of that has come.
 const REQUEST_BYTES: usize = 4_000_000;
 const LEAST_STALL: Duration = Duration::from_millis(15);
@@ -137,6 +139,7 @@ impl Fetcher {
     }
 
     fn hear(&mut self, now: Instant, frame: &[u8]) {
+        let frame = { SEAL }.open(frame).unwrap_or(frame);
         match Control::parse(frame) {
             Some(Control::Challenge(cookie)) => return self.send(now, Control::Echo(cookie).to_frame()),
             Some(Control::Poll { id, .. }) => {
@@ -232,7 +235,7 @@ impl Fetcher {
 
     fn send(&mut self, now: Instant, frame: Vec<u8>) {
         if self.rng.f64() >= self.errand.loss {
-            self.delayed.push_back((now + self.errand.round_trip, frame));
+            self.delayed.push_back((now + self.errand.round_trip, SEAL.sealed(&frame)));
         }
     }
 }

@@ -5,10 +5,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
+use driftcast::link::seal::Seal;
 use driftcast_core::parcel::Parcel;
 use driftcast_core::wire;
 
 use super::convoy::Lane;
+use super::light::WORD;
 use super::port::Port;
 use crate::support::crowd::Crew;
 use crate::support::noise;
@@ -27,7 +29,7 @@ pub struct Flood {
 }
 
 /// A quarter is noise, and a quarter is releases with a changed byte. The rest are the link's own frames, with random
-/// contents: polls, and each of the other kinds.
+/// contents: polls, and each of the other kinds. All are sealed as a light truck would seal them.
 fn junk(parcel: &[u8]) -> Vec<Vec<u8>> {
     let parcel = Parcel::from_bytes(parcel).unwrap();
     let release = wire::statement_frames(parcel.statements.last().unwrap(), 1_400).unwrap().remove(0);
@@ -37,7 +39,7 @@ fn junk(parcel: &[u8]) -> Vec<Vec<u8>> {
         let control = |kind: u8| [vec![kind], noise(8, seed)].concat();
         [noise(fastrand::usize(1..600), seed), forged, control(0xF2), control(fastrand::u8(0xF0..=0xF7))]
     };
-    (0..KINDS_OF_EACH).flat_map(kinds).collect()
+    (0..KINDS_OF_EACH).flat_map(kinds).map(|frame| Seal::Agreed(WORD).sealed(&frame)).collect()
 }
 
 impl Flood {

@@ -16,7 +16,7 @@ use super::visit::{Pass, Visit};
 use crate::link::control::Control;
 use crate::link::datagram::{self, DatagramSocket, Target};
 use crate::link::door::{Door, Limits, Verdict};
-use crate::link::seal::{self, Word};
+use crate::link::seal::{Unsealed, Word};
 
 /// A sweep sends about this many datagrams at a time. A socket that counts as writable has room for them.
 const SWEEP_DATAGRAMS: usize = 32;
@@ -65,36 +65,46 @@ impl Desk {
             return Some(Pass::Peer);
         };
         let (mut shard, limits) = (shared.rows.shard_of(key), Limits::of_rate(self.now, self.rate_bps));
-        let known = shard.with_cohorts(key);
-        let has_row = known.is_some();
-        let opened = known.and_then(|(row, cohorts)| Some((row.habits, row.habits.seal.open(frame)?, row, cohorts)));
-        let Some((habits, frame, row, cohorts)) = opened else {
-            let is_control = Control::parse(frame).is_some();
-            if has_row && !seal::is_knock(frame) {
+        let known =
+            shard.with_cohorts(key).map(|(row, cohorts)| (row.habits, row.habits.seal.open(frame), row, cohorts));
+        let (habits, frame, row, cohorts) = match known {
+            Some((habits, Ok(frame), row, cohorts)) => (habits, frame, row, cohorts),
+            Some((_, Err(Unsealed::TooOld { is_first }), row, _)) => {
+                // Its row is kept, so that it is not counted again.
+                row.note_heard(self.now);
+                self.counts.too_old_peers += u64::from(is_first);
+                return None;
+            }
+            Some((_, Err(Unsealed::Other), ..)) => {
                 self.counts.dropped_frames += 1;
                 return None;
             }
-            // Whoever wants to be served also polls or reports.
-            if bulletin.is_crowded && !is_control && matches!(bulletin.template.read(frame), PeerFrame::Other) {
-                return Some(Pass::Stranger);
-            }
-            let rate_bps = if self.is_pressed { self.rate_bps.min(PRESSED_RATE_BPS) } else { self.rate_bps };
-            match door.judge(&Limits::of_rate(self.now, rate_bps), &bulletin.cookies, from.0, frame) {
-                Verdict::Admit { round_trip_us, word, is_usual } => {
-                    let has_evicted = admit(&mut shard, key, bulletin, self.now, round_trip_us, word);
-                    if let Some(row) = shard.get(key).filter(|_| is_usual) {
-                        row.habits.assume_usual_limits();
-                    }
-                    self.counts.evicted_peers += u64::from(has_evicted);
+            Some((_, Err(Unsealed::Knock), ..)) | None => {
+                let is_control = Control::parse(frame).is_some();
+                // Whoever wants to be served also polls or reports.
+                if bulletin.is_crowded && !is_control && matches!(bulletin.template.read(frame), PeerFrame::Other) {
+                    return Some(Pass::Stranger);
                 }
-                Verdict::Challenge(challenge) => outbox.write(from, |out| challenge.write(out)),
-                Verdict::Refuse => self.counts.dropped_frames += 1,
-                Verdict::Ignore => {}
+                let rate_bps = if self.is_pressed { self.rate_bps.min(PRESSED_RATE_BPS) } else { self.rate_bps };
+                match door.judge(&Limits::of_rate(self.now, rate_bps), &bulletin.cookies, from.0, frame) {
+                    Verdict::Admit { round_trip_us, word, is_usual } => {
+                        let has_evicted = admit(&mut shard, key, bulletin, self.now, round_trip_us, word);
+                        if let Some(row) = shard.get(key).filter(|_| is_usual) {
+                            row.habits.assume_usual_limits();
+                        }
+                        self.counts.evicted_peers += u64::from(has_evicted);
+                    }
+                    Verdict::Challenge(challenge) => outbox.write(from, |out| challenge.write(out)),
+                    Verdict::Refuse => self.counts.dropped_frames += 1,
+                    Verdict::Ignore => {}
+                }
+                return (!is_control).then_some(Pass::Stranger);
             }
-            return (!is_control).then_some(Pass::Stranger);
         };
         let digests = bulletin.template.digests.as_ref();
-        let asks = digests.is_some_and(|digests| cohorts.hear(&mut row.cohort, digests, frame));
+        let asks = digests
+            .filter(|_| row.habits.seal.is_agreed())
+            .is_some_and(|digests| cohorts.hear(&mut row.cohort, digests, frame));
         let is_poll = || matches!(Control::parse(frame), Some(Control::Poll { .. } | Control::Keepalive { .. }));
         let is_shed = self.is_pressed && row.was_heard_this_second(self.now) && row.seat != Seat::Linked && is_poll();
         let mut visit = Visit { shared, bulletin, door, limits, free_at: self.free_at, outbox, target: from, row };
@@ -118,7 +128,7 @@ impl Desk {
         self.begin(now);
         for number in (0..SHARDS).take_while(|_| socket.has_room()) {
             let Self { shared, bulletin, door, outbox, .. } = self;
-            for row in shared.rows.shard(number).rows().iter_mut().filter(|row| row.seat != Seat::Linked) {
+            for row in shared.rows.shard(number).rows().iter_mut().filter(|row| row.is_served_unasked()) {
                 let (target, limits) = (shared.rows.places.target(row.key), Limits::of_rate(now, self.rate_bps));
                 Visit { shared, bulletin, door, limits, free_at: now, outbox, target, row }.offer_heartbeats();
             }
@@ -147,7 +157,7 @@ impl Desk {
         sweep.end = sweep.end.min(shard.rows().len());
         for row in shard.rows()[..sweep.end].iter_mut().rev() {
             sweep.end -= 1;
-            let is_owed = row.done & sweep.push.bit() == 0 && row.seat != Seat::Linked;
+            let is_owed = row.done & sweep.push.bit() == 0 && row.is_served_unasked();
             sweep.count_row(is_owed);
             let is_spared = row.is_silent() && (!is_caller || (!sweep.is_late() && row.has_had_prompt_calls()));
             if is_owed

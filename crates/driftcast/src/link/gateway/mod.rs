@@ -209,6 +209,7 @@ impl Gateway {
         report.send_errors += counts.send_errors;
         report.dropped_frames += counts.dropped_frames;
         report.evicted_peers += counts.evicted_peers;
+        report.too_old_peers += counts.too_old_peers;
     }
 
     /// How many guests it has, with those that have a link.

@@ -19,19 +19,9 @@ const MAX_FRAMES: usize = 6;
 /// A metered guest is sent no more than this unasked, and only of an urgent release, since it may not take the class.
 const METERED_BYTES: usize = 2_000;
 
-/// Who a form of a push is for.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Audience {
-    /// Guests of an earlier release, which may be metered, and cannot open a capsule.
-    Earlier,
-    Metered,
-    Unmetered,
-}
-
-const AUDIENCES: [Audience; 3] = [Audience::Earlier, Audience::Metered, Audience::Unmetered];
-
-/// Each audience's frames, without their headers. There are none if a statement is too long, and guests are then called.
-type Forms = [Vec<Vec<u8>>; AUDIENCES.len()];
+/// The frames for unmetered guests and for metered ones, without their headers. There are none if a statement is too long,
+/// and guests are then called.
+type Forms = [Vec<Vec<u8>>; 2];
 
 /// A statement, with what is at hand of the bytes that guests lack.
 pub struct Item<'a> {
@@ -60,12 +50,7 @@ impl Push {
 
     /// The frames for such a guest, or none if its path or its rate cannot take them.
     pub fn frames_for(&self, habits: Habits) -> &[Vec<u8>] {
-        let audience = match habits {
-            Habits { acknowledges: false, .. } => Audience::Earlier,
-            Habits { is_metered: true, .. } => Audience::Metered,
-            _ => Audience::Unmetered,
-        };
-        let frames = &self.forms[audience as usize];
+        let frames = &self.forms[usize::from(habits.is_metered)];
         let lens = || frames.iter().map(|frame| frame.len() + control::PUSH_BYTES);
         // The first rounds are a second apart. A link could not send a lone frame more slowly.
         let bits: u64 = lens().map(|len| 8 * (len + control::HEADER_BYTES) as u64).sum();
@@ -90,15 +75,13 @@ pub fn bits<'a>(pushes: impl IntoIterator<Item = &'a Arc<Push>>) -> u16 {
 }
 
 impl Item<'_> {
-    fn frames_for(&self, audience: Audience, mtu: usize) -> Vec<Vec<u8>> {
-        let unasked_bytes = match (audience, self.untold.traffic) {
-            (Audience::Unmetered, _) => MAX_FRAMES * mtu,
-            (_, Traffic::Urgent) => METERED_BYTES,
+    fn frames_for(&self, is_metered: bool, mtu: usize) -> Vec<Vec<u8>> {
+        let unasked_bytes = match self.untold.traffic {
+            _ if !is_metered => MAX_FRAMES * mtu,
+            Traffic::Urgent => METERED_BYTES,
             _ => 0,
         };
-        if let Some(capsule) =
-            self.capsule.clone().filter(|it| audience != Audience::Earlier && it.len() <= unasked_bytes)
-        {
+        if let Some(capsule) = self.capsule.clone().filter(|it| it.len() <= unasked_bytes) {
             return vec![capsule];
         }
         let Some(statement) = wire::statement_frames(&self.untold.statement, mtu) else { return Vec::new() };
@@ -115,7 +98,7 @@ impl Item<'_> {
 pub fn pack<'a>(items: impl Iterator<Item = Item<'a>>, mtu: usize) -> Vec<(Traffic, Forms)> {
     let mut pushes: Vec<(Traffic, Forms)> = Vec::new();
     for item in items {
-        let (traffic, forms) = (item.untold.traffic, AUDIENCES.map(|audience| item.frames_for(audience, mtu)));
+        let (traffic, forms) = (item.untold.traffic, [false, true].map(|is_metered| item.frames_for(is_metered, mtu)));
         let join = |(_, last): &(_, Forms)| std::array::from_fn(|place| joined(&last[place], &forms[place], mtu));
         let both = pushes.last().filter(|(last, _)| *last == traffic).map(join);
         let both = both.filter(|both: &Forms| both.iter().all(|frames| frames.len() <= MAX_FRAMES));

@@ -3,7 +3,6 @@
 use driftcast_core::node::{SUBSCRIPTION_US, Traffic};
 use driftcast_core::wire::PeerState;
 use driftcast_core::{MIN_MTU, Uptime};
-use serde::{Deserialize, Serialize};
 
 use super::places::Key;
 use crate::link::cohorts::Cohort;
@@ -39,30 +38,24 @@ pub struct Subscriber {
 }
 
 /// What a guest has shown of its path and its options. A restart keeps only these.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Habits {
     /// The longest time until its next keepalive, or 0 if it has announced none.
     pub pause_s: u16,
     /// The largest frame that it wants, or that has been found to arrive.
     pub mtu: u16,
-    /// Whether it sends keepalives. An earlier release does not, and takes a push's frames only without their header.
-    pub acknowledges: bool,
     /// Whether it wants heartbeats only when it asks.
     pub is_quiet: bool,
+    /// Whether it pays for its bytes, or has yet to say.
     pub is_metered: bool,
     /// Whether its budget admits only what is urgent.
     pub holds_back: bool,
-    /// The file has this and the next two beside the rest, since the files of earlier releases lack them.
-    #[serde(skip)]
     pub seal: Seal,
     /// The leading zeros of its rate in bits a second, or 0 if it has stated none.
-    #[serde(skip)]
     pub slowness: u8,
     /// For how many steps it has been silent, or 0 until its keepalive is overdue.
-    #[serde(skip)]
     pub silent_steps: u8,
     /// How often it has been called to state its limits.
-    #[serde(skip)]
     pub calls: u8,
 }
 
@@ -89,8 +82,6 @@ pub struct Row {
     pub served: u8,
     /// How often since the last push it has seemed to need a link.
     pub misses: u8,
-    /// Whether its last frame was a keepalive.
-    pub has_just_kept_alive: bool,
     /// Whether its last link found that large frames vanish, which the next need not find again.
     pub is_narrowed: bool,
     pub is_saved: bool,
@@ -101,9 +92,8 @@ impl Default for Habits {
         Self {
             pause_s: 0,
             mtu: u16::MAX,
-            acknowledges: false,
             is_quiet: false,
-            is_metered: false,
+            is_metered: true,
             holds_back: false,
             seal: Seal::None,
             slowness: 0,
@@ -115,8 +105,8 @@ impl Default for Habits {
 
 impl Habits {
     pub fn hear(&mut self, terms: Terms) {
-        (self.pause_s, self.acknowledges, self.is_quiet) = ((terms.pause_us / 1_000_000) as u16, true, terms.is_quiet);
-        self.is_metered = terms.is_metered;
+        self.pause_s = (terms.pause_us / 1_000_000) as u16;
+        (self.is_quiet, self.is_metered) = (terms.is_quiet, terms.is_metered);
     }
 
     /// Takes the frame size and the rate from a report. Only a greeting raises the size, which a link may have lowered.
@@ -175,7 +165,6 @@ impl Row {
             heartbeats: 0,
             served: 0,
             misses: 0,
-            has_just_kept_alive: false,
             is_narrowed: false,
             is_saved: false,
         }
@@ -204,6 +193,11 @@ impl Row {
         if self.habits.is_metered {
             self.unanswered_bytes = (usize::from(self.unanswered_bytes) + wire_bytes).try_into().unwrap_or(u16::MAX);
         }
+    }
+
+    /// Whether the desks send it pushes and heartbeats. A guest that has not sealed may be too old, or forged.
+    pub fn is_served_unasked(&self) -> bool {
+        self.seat != Seat::Linked && self.habits.seal.is_agreed()
     }
 
     /// Whether it is sent only calls, and is given no link, until it is heard again.

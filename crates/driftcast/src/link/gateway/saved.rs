@@ -29,10 +29,33 @@ type Saved<T> = BTreeMap<Place, Vec<(IpAddr, u16, T)>>;
 #[derive(Serialize, Deserialize)]
 enum Record {
     Told(Told),
-    /// Only earlier releases write it.
-    Rows(Saved<Habits>),
+    /// Only programs before 0.2.0 wrote it. Such a guest is served again once its next keepalive has drawn a word.
+    Rows(Saved<Basics>),
     /// Each has its seal, its slowness and its steps of silence.
-    SealedRows(Saved<(Habits, Seal, u8, u8)>),
+    SealedRows(Saved<(Basics, Seal, u8, u8)>),
+}
+
+/// Those of a guest's [`Habits`] that the files of all releases have.
+#[derive(Serialize, Deserialize)]
+struct Basics {
+    pause_s: u16,
+    mtu: u16,
+    has_stated_terms: bool,
+    is_quiet: bool,
+    is_metered: bool,
+    holds_back: bool,
+}
+
+impl From<Habits> for Basics {
+    fn from(Habits { pause_s, mtu, is_quiet, is_metered, holds_back, .. }: Habits) -> Self {
+        Self { pause_s, mtu, has_stated_terms: pause_s > 0, is_quiet, is_metered, holds_back }
+    }
+}
+
+impl From<Basics> for Habits {
+    fn from(Basics { pause_s, mtu, has_stated_terms, is_quiet, is_metered, holds_back }: Basics) -> Self {
+        Self { pause_s, mtu, is_quiet, is_metered: is_metered || !has_stated_terms, holds_back, ..Self::default() }
+    }
 }
 
 impl Record {
@@ -66,10 +89,12 @@ pub fn write(rows: &Rows, told: Option<&Told>, is_whole: bool) -> Vec<u8> {
         drop(shard);
         let mut places = BTreeMap::<_, Vec<_>>::new();
         for (key, habits) in due {
+            // The next run finds out anew that a guest is too old, and so counts it too.
+            let seal = if let Seal::Refused(word) = habits.seal { Seal::Offered(word) } else { habits.seal };
             let saved = (
                 key.address().ip().to_canonical(),
                 key.address().port(),
-                (habits, habits.seal, habits.slowness, habits.silent_steps),
+                (habits.into(), seal, habits.slowness, habits.silent_steps),
             );
             places.entry(rows.places.place(key)).or_default().push(saved);
         }
@@ -87,10 +112,10 @@ pub fn read(mut bytes: &[u8], rows: &Rows, now: Uptime) -> Option<Told> {
     while let Some(record) = Record::take(&mut bytes) {
         match record {
             Record::Told(later) => told = Some(later),
-            Record::Rows(places) => restore(places, |habits| habits, rows, now),
+            Record::Rows(places) => restore(places, Habits::from, rows, now),
             Record::SealedRows(places) => restore(
                 places,
-                |(habits, seal, slowness, silent_steps)| Habits { seal, slowness, silent_steps, ..habits },
+                |(basics, seal, slowness, silent_steps)| Habits { seal, slowness, silent_steps, ..basics.into() },
                 rows,
                 now,
             ),

@@ -30,9 +30,9 @@ impl Search {
         while self.shards_left > 0 {
             let mut shard = shared.rows.shard(self.shard);
             let mut rows = shard.rows().iter_mut().enumerate().skip(self.next);
-            if let Some((place, row)) =
-                rows.find(|(_, row)| row.seat == seat && !(seat == Seat::Idle && row.is_silent()))
-            {
+            if let Some((place, row)) = rows.find(|(_, row)| {
+                row.seat == seat && (seat != Seat::Idle || (row.is_served_unasked() && !row.is_silent()))
+            }) {
                 self.next = place + 1;
                 return Some((shared.rows.places.target(row.key), Guest::seat(row, traffic)));
             }

@@ -40,6 +40,7 @@ pub struct Counts {
     pub send_errors: u64,
     pub dropped_frames: u64,
     pub evicted_peers: u64,
+    pub too_old_peers: u64,
 }
 
 impl Counts {
@@ -51,6 +52,7 @@ impl Counts {
         self.send_errors += more.send_errors;
         self.dropped_frames += more.dropped_frames;
         self.evicted_peers += more.evicted_peers;
+        self.too_old_peers += more.too_old_peers;
     }
 }
 

@@ -16,6 +16,7 @@ use super::shared::Shared;
 use crate::link::control::{self, Control, Digest, Terms, Token};
 use crate::link::datagram::{self, Target};
 use crate::link::door::{Door, Limits};
+use crate::link::seal;
 
 /// A curious node gives a link to any guest that reports, while fewer than this have one.
 const CURIOUS_LINKS: usize = 1_024;
@@ -95,20 +96,15 @@ impl Visit<'_> {
     /// A reply `asks` the guest for its gaps.
     pub fn take(&mut self, frame: &[u8], asks: bool) -> Option<Pass> {
         let control = Control::parse(frame);
-        let follows_keepalive = std::mem::take(&mut self.row.has_just_kept_alive);
-        // A truck that has just started sends its greeting straight after its first keepalive.
-        let may_greet = !self.row.habits.acknowledges && !self.row.habits.seal.is_agreed();
-        if !self.row.habits.seal.is_bare(frame) {
+        if !seal::is_bare(frame) {
             self.row.note_heard(self.limits.now);
+        }
+        if !self.row.habits.seal.is_agreed() {
+            return self.offer_word(control);
         }
         match control {
             Some(Control::Ack { token, digest }) => return self.take_ack(&token, digest),
-            Some(Control::Keepalive { id, terms }) => {
-                self.row.habits.hear(terms);
-                // The row draws the word even if its link is to offer it.
-                self.row.habits.seal.offer(id);
-                self.row.has_just_kept_alive = true;
-            }
+            Some(Control::Keepalive { terms, .. }) => self.row.habits.hear(terms),
             Some(_) => {}
             None => {
                 self.row.received_bytes = control::count_frame(self.row.received_bytes, frame.len());
@@ -130,16 +126,14 @@ impl Visit<'_> {
             }
             Some(Control::Keepalive { id, terms }) => {
                 self.answer_poll(id, Some(terms), asks);
-                if !may_greet {
-                    self.call_if_unknown();
-                }
+                self.call_if_unknown();
                 self.compare(terms.digest, Traffic::Ordinary).map(Pass::Open)
             }
             Some(_) => None,
             None if is_subscription => None,
             None => match self.bulletin.template.read(frame) {
                 PeerFrame::Repeat => None,
-                PeerFrame::Report(report) => self.take_report(&report, follows_keepalive).map(Pass::ToLink),
+                PeerFrame::Report(report) => self.take_report(&report).map(Pass::ToLink),
                 PeerFrame::Probe(traffic) => self.ask_for_link(traffic).map(Pass::ToLink),
                 PeerFrame::Other => Some(Pass::Stranger),
             },
@@ -149,12 +143,12 @@ impl Visit<'_> {
     /// Sends the push's frames if `is_full`, they fit the path and the guest is not silent. Otherwise it sends a call.
     pub fn push(&mut self, push: &Push, is_full: bool) {
         let frames = if is_full && !self.row.is_silent() { push.frames_for(self.row.habits) } else { &[] };
-        let (token, count) = (self.row.habits.acknowledges.then(|| push.token(self.target.0)), frames.len().max(1));
+        let (token, count) = (push.token(self.target.0), frames.len().max(1));
         let (before_bytes, mtu) = (self.outbox.wire_bytes, self.mtu());
         for index in 0..count {
             self.outbox.write(self.target, |out| {
                 let start = out.len();
-                token.inspect(|&token| Control::Push { token, index: index as u8, count: count as u8 }.write(out));
+                Control::Push { token, index: index as u8, count: count as u8 }.write(out);
                 match frames.get(index) {
                     Some(frame) => out.extend_from_slice(frame),
                     None => self.bulletin.template.write_call(&self.shared.config, out),
@@ -174,6 +168,20 @@ impl Visit<'_> {
         if !frames.is_empty() && !self.row.is_silent() {
             self.answer(&frames);
         }
+    }
+
+    /// Answers a guest that has yet to use a word. Its greeting has been dropped, and a call draws another at once.
+    fn offer_word(&mut self, control: Option<Control>) -> Option<Pass> {
+        let report = |id| Control::Report { id, received_bytes: self.row.received_bytes };
+        let age_us = self.bulletin.heartbeat_age_us(self.limits.now);
+        let answer = match control {
+            Some(Control::Poll { id, .. }) => report(id),
+            Some(Control::Keepalive { id, .. }) => report(id).into_reply(age_us, self.bulletin.is_crowded),
+            _ => return Some(Pass::Stranger),
+        };
+        self.send_if_spare(&[answer.with_first_of(&mut Vec::new(), self.mtu(), false, self.row.habits.seal.offer())]);
+        self.call_if_unknown();
+        None
     }
 
     /// Returns whether the frame is a subscription, which always has a frame to itself.
@@ -200,8 +208,7 @@ impl Visit<'_> {
         if terms.is_some() {
             answer = answer.into_reply(bulletin.heartbeat_age_us(self.limits.now), bulletin.is_crowded);
         }
-        let offer = terms.and_then(|_| self.row.habits.seal.offer(id));
-        let first = answer.with_first_of(&mut frames, self.mtu(), asks, offer);
+        let first = answer.with_first_of(&mut frames, self.mtu(), asks, None);
         frames.insert(0, first);
         self.answer(&frames);
     }
@@ -212,21 +219,25 @@ impl Visit<'_> {
         if self.row.habits.take_call() {
             let mut call = Vec::new();
             self.bulletin.template.write_call(&self.shared.config, &mut call);
-            call.extend(self.row.habits.seal.trailer(&call));
-            let wire_bytes = call.len() + datagram::overhead_bytes(self.target.0);
-            if self.door.may_answer(&self.limits, self.target.0, wire_bytes, Traffic::Ordinary) {
-                self.outbox.add(self.target, &call);
-            }
+            self.send_if_spare(&[self.row.habits.seal.sealed(&call)]);
         }
     }
 
-    /// Sends frames that include the row's new heartbeats, unless answers have had their share of the rate.
+    /// Sends frames that include the row's new heartbeats.
     fn answer(&mut self, frames: &[Vec<u8>]) {
-        let wire_bytes = frames.iter().map(|frame| frame.len() + datagram::overhead_bytes(self.target.0)).sum();
-        if self.door.may_answer(&self.limits, self.target.0, wire_bytes, Traffic::Ordinary) {
-            frames.iter().for_each(|frame| self.outbox.add(self.target, frame));
+        if self.send_if_spare(frames) {
             self.row.heartbeats = self.bulletin.heartbeat_serial;
         }
+    }
+
+    /// Sends the frames unless answers have had their share of the rate, and returns whether it did.
+    fn send_if_spare(&mut self, frames: &[Vec<u8>]) -> bool {
+        let wire_bytes = frames.iter().map(|frame| frame.len() + datagram::overhead_bytes(self.target.0)).sum();
+        let may = self.door.may_answer(&self.limits, self.target.0, wire_bytes, Traffic::Ordinary);
+        if may {
+            frames.iter().for_each(|frame| self.outbox.add(self.target, frame));
+        }
+        may
     }
 
     /// The heartbeats that are new to the row, with the issuer's if it `lacks` that, and the delegates' if it `is_new`.
@@ -289,20 +300,14 @@ impl Visit<'_> {
         }
     }
 
-    fn take_report(&mut self, report: &PeerReport, follows_keepalive: bool) -> Option<Guest> {
+    fn take_report(&mut self, report: &PeerReport) -> Option<Guest> {
         let (bulletin, state, digest) = (self.bulletin, &report.state, Terms::digest_of(report.digest));
-        let (habits, is_greeting) = (&mut self.row.habits, state.echo.is_none());
-        habits.holds_back = state.synopsis.holds_back;
-        // An earlier release may have taken the port over.
-        habits.acknowledges &= !is_greeting || follows_keepalive;
-        if !habits.acknowledges && bulletin.is_current(digest) {
-            self.row.done |= bulletin.bits();
-        }
+        self.row.habits.holds_back = state.synopsis.holds_back;
         let is_curious = bulletin.template.is_curious && self.shared.links.load(Ordering::Relaxed) < CURIOUS_LINKS;
         // A guest that reports as soon as a push has come still lacks its urgent version, and reports again once it has it.
         let is_activating = !report.is_level && report.knows_all && self.is_excused_by_push();
         if (report.is_level || is_activating) && !is_curious {
-            let mut frames = self.heartbeat_frames(report.lacks_heartbeat, is_greeting);
+            let mut frames = self.heartbeat_frames(report.lacks_heartbeat, state.echo.is_none());
             let mut answer = Vec::new();
             bulletin.template.write_answer(&self.shared.config, state, &mut answer);
             if !answer.is_empty() {

@@ -113,12 +113,6 @@ impl Answers {
         self.awaited_since.is_some_and(|since| is_late((since, timeout_us))) && self.challenge.is_none_or(is_late)
     }
 
-    /// Whether echoes have had their time on a path that has been measured. An outage before the first challenge adds none.
-    pub fn are_echoes_refused(&self, now: Uptime, timeout_us: u64) -> bool {
-        let challenge = self.challenge.map(|(at, round_trip_us)| (at, round_trip_us.min(timeout_us)));
-        Self { challenge, ..*self }.is_doubted(now, timeout_us)
-    }
-
     pub fn is_silent(&self, now: Uptime, timeout_us: u64) -> bool {
         self.is_doubted(now, timeout_us) && self.awaited_since.is_some_and(|since| now.since(since) >= SILENT_US)
     }

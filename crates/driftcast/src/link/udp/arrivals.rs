@@ -10,7 +10,8 @@ use crate::link::control::Control;
 use crate::link::datagram::{self, BATCH_DATAGRAMS, Target};
 use crate::link::door::{Limits, Verdict};
 use crate::link::gateway::Pass;
-use crate::link::{Direction, Inbox, Wiring, seal};
+use crate::link::seal::Unsealed;
+use crate::link::{Direction, Inbox, Wiring};
 
 /// The most frames that a gateway's node takes in one turn.
 const PASSED_FRAMES: usize = 128;
@@ -59,7 +60,7 @@ impl Udp {
             Pass::ToLink(guest) => match pool.peer_of(wiring, &mut self.table, port, (from, guest)) {
                 Some(id) => {
                     self.table.follow_row(id, guest.habits.seal);
-                    if let Some(frame) = self.table.screen(wiring.now.uptime, id, frame) {
+                    if let Ok(frame) = self.table.screen(wiring.now.uptime, id, frame) {
                         self.take_from_peer(wiring, port, id, frame, guest.is_asked);
                     }
                 }
@@ -88,13 +89,11 @@ impl Udp {
             self.named[place].move_to(wiring, &mut self.table, port, address);
         }
         if let Some(id) = self.table.at_address(address, reached_at).filter(|_| is_two_way) {
-            let Some(frame) = self.table.screen(wiring.now.uptime, id, frame) else {
-                if seal::is_knock(frame) {
-                    self.admit(wiring, port, from, frame);
-                } else {
-                    wiring.counts().dropped_frames += 1;
-                }
-                return;
+            let frame = match self.table.screen(wiring.now.uptime, id, frame) {
+                Ok(frame) => frame,
+                Err(Unsealed::Knock) => return self.admit(wiring, port, from, frame),
+                Err(Unsealed::TooOld { is_first }) => return wiring.counts().too_old_peers += u64::from(is_first),
+                Err(Unsealed::Other) => return wiring.counts().dropped_frames += 1,
             };
             let asks = self.pool.is_none() && self.table.hear_claim(wiring, id, frame);
             let named = owner.map(|place| (place, Standing::of(wiring)));

@@ -37,12 +37,14 @@ impl Gateway {
             self.heard_bytes += (len + HEADER_BYTES) as u64;
             let answer = match (Control::parse(&frame[..len]), &mut self.echoes_to_lose) {
                 (_, None) => continue,
-                (Some(Control::Echo(_)), Some(left)) => {
+                (Some(Control::SealedEcho(..) | Control::UsualEcho(..)), Some(left)) => {
                     (self.guest, *left) = ((*left == 0).then_some(from), left.saturating_sub(1));
                     continue;
                 }
                 _ if self.guest != Some(from) => Control::Challenge([7; 8]),
-                (Some(Control::Keepalive { id, .. }), _) => Control::Report { id, received_bytes: 0 },
+                (Some(Control::Keepalive { id, .. }), _) => {
+                    Control::Report { id: !id, received_bytes: 0 }.into_reply(0, false)
+                }
                 _ => continue,
             };
             self.socket.send_to(&answer.to_frame(), from).unwrap();

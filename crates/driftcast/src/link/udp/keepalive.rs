@@ -7,8 +7,6 @@ use super::teller::Teller;
 use crate::link::Wiring;
 use crate::link::control::{self, Digest, Terms, USUAL_PAUSE_US};
 
-/// An earlier release forgets a guest after five minutes, whatever it announces. Meeting anew costs more than a poll.
-const EARLIER_PAUSE_US: u64 = 240_000_000;
 /// A gateway that has lost the issuer says so only in a reply, and it takes three minutes to show and to be left. This
 /// keeps all of that within the ten minutes in which a revocation is promised.
 const LONGEST_PAUSE_US: u64 = 400_000_000;
@@ -19,6 +17,8 @@ const SECOND_PAUSE_US: u64 = 4_000_000;
 const JITTER_DIVISOR: u64 = 25;
 /// Keepalives and their replies are slowed to take no more than one part in this many of a budget.
 const BUDGET_DIVISOR: u64 = 6;
+/// They are not slowed beyond this, so that two fit in the ten minutes in which a revocation is promised.
+const MOST_FRUGAL_PAUSE_US: u64 = 240_000_000;
 /// A link that is sent heartbeats unasked asks for one when it has had none for this long, since one must have been lost.
 const OVERDUE_US: u64 = 125_000_000;
 /// A crowded gateway is given between these times to push news that this node already has, and is then sent a keepalive.
@@ -40,7 +40,7 @@ pub struct Keepalive {
     asked_at: Uptime,
     /// When the peer last brought a heartbeat that was new and genuine.
     pub confirmed_at: Option<Uptime>,
-    /// What the last reply said. `None` before the first, and for an earlier release.
+    /// What the last reply said. `None` before the first.
     pub heartbeat_age_us: Option<u64>,
     pub is_crowded: bool,
     /// The digest that the peer was last told, and when to tell it the one since.
@@ -76,11 +76,7 @@ impl Keepalive {
     /// When the next is due to a peer that answers. Each frame costs `overhead_bytes` more than its length.
     pub fn due_at(&self, wiring: &Wiring, overhead_bytes: usize) -> Uptime {
         let Some((sent_at, jitter)) = self.sent.filter(|_| !self.is_called_for) else { return Uptime(0) };
-        let longest_us = match self.heartbeat_age_us {
-            _ if !self.is_established => SECOND_PAUSE_US,
-            Some(_) => LONGEST_PAUSE_US,
-            None => EARLIER_PAUSE_US,
-        };
+        let longest_us = if self.is_established { LONGEST_PAUSE_US } else { SECOND_PAUSE_US };
         let pause_us = pause_us(wiring, overhead_bytes).min(longest_us);
         let kept_at = sent_at + (pause_us - (jitter * (pause_us / JITTER_DIVISOR) as f64) as u64);
         let again_at = self.asked_at + USUAL_PAUSE_US.max(affordable_us(wiring, overhead_bytes));
@@ -189,5 +185,5 @@ fn pause_us(wiring: &Wiring, overhead_bytes: usize) -> u64 {
 fn affordable_us(wiring: &Wiring, overhead_bytes: usize) -> u64 {
     let exchange_bytes = (control::FRAME_BYTES + control::REPLY_BYTES + 2 * overhead_bytes) as u64;
     let pause_us = |bytes_per_day| exchange_bytes * BUDGET_DIVISOR * DAY_US / bytes_per_day;
-    wiring.spec().budget_bytes_per_day.map_or(0, pause_us).min(EARLIER_PAUSE_US)
+    wiring.spec().budget_bytes_per_day.map_or(0, pause_us).min(MOST_FRUGAL_PAUSE_US)
 }

@@ -91,7 +91,9 @@ impl Named {
         if let Some(peer) = self.peer(table) {
             let has_waited = peer.answers.awaited_since().is_some_and(|since| now.since(since) > PROBLEM_US);
             let what = match peer.answers.is_only_challenged() {
-                true => "does not answer, except with challenges: it may see each frame come from another port",
+                true => {
+                    "does not answer, except with challenges: it may see each frame come from another port, or run a Driftcast before 0.2.0"
+                }
                 false => "does not answer",
             };
             return if has_waited { Err(io::Error::other(format!("{text} {what}"))) } else { Ok(()) };
@@ -182,7 +184,7 @@ impl Named {
         // A spent budget is sent no routine release, and a heartbeat does not say which are urgent.
         let releases = if wiring.is_holding_back() { 0 } else { wiring.node().lacked_releases() };
         let ([urgent_bytes, routine_bytes], peer) = (wiring.node_mut().lacked_bytes(allowance), self.peer(table));
-        let seeks_heartbeat = peer.is_some_and(|peer| owes_heartbeat(wiring, peer));
+        let seeks_heartbeat = peer.is_some() && owes_heartbeat(wiring);
         let signs = Signs {
             is_lost: peer.is_none_or(|peer| peer.link.is_none() || peer.is_doubted(now)),
             stale: [seeks_heartbeat, peer.and_then(admitted_age_us).is_some()],
@@ -246,10 +248,8 @@ fn admitted_age_us(peer: &Peer) -> Option<u64> {
 }
 
 /// Whether the node's heartbeat has grown old, although the budget would have paid for a newer one.
-fn owes_heartbeat(wiring: &Wiring, peer: &Peer) -> bool {
-    // An earlier release sends each heartbeat, whatever it is asked.
-    let asked_us = peer.keepalive.heartbeat_age_us.and(wiring.confirm_age_us()).unwrap_or(0);
-    wiring.heartbeat_age_us() >= asked_us + STALE_US && !wiring.is_holding_back()
+fn owes_heartbeat(wiring: &Wiring) -> bool {
+    wiring.heartbeat_age_us() >= wiring.confirm_age_us().unwrap_or(0) + STALE_US && !wiring.is_holding_back()
 }
 
 fn leave(wiring: &mut Wiring, table: &mut Table, address: SocketAddr) -> Option<Peer> {

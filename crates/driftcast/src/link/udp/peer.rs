@@ -17,7 +17,7 @@ use crate::link::control::{self, Control, Terms};
 use crate::link::cookie::Cookie;
 use crate::link::datagram::{self, Route, Target};
 use crate::link::gateway::Habits;
-use crate::link::seal::{Seal, Word};
+use crate::link::seal::{self, Seal, Unsealed, Word};
 use crate::link::{Direction, Wiring};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -53,9 +53,9 @@ pub struct Past {
 
 impl Past {
     pub fn of_row(habits: Habits, frame_bytes: u16) -> Self {
-        let keepalive = match habits.acknowledges {
-            true => Keepalive::of_guest(habits.pause_us(), habits.is_quiet, habits.is_metered),
-            false => Keepalive::default(),
+        let keepalive = match habits.pause_us() {
+            0 => Keepalive::default(),
+            pause_us => Keepalive::of_guest(pause_us, habits.is_quiet, habits.is_metered),
         };
         let (row_frame_bytes, row_mtu) = (Some(frame_bytes.into()), Some(habits.mtu.into()));
         Self { keepalive, row_frame_bytes, row_mtu, seal: habits.seal, ..Self::default() }
@@ -154,12 +154,12 @@ impl Peer {
     }
 
     pub fn ready_at(&self) -> Option<Uptime> {
-        let ready_at = self.flow.as_ref().map_or(Some(Uptime(0)), Flow::ready_at).filter(|_| !self.is_muted);
-        ready_at.map(|at| at.max(self.pushes.held_until))
+        let Some(flow) = &self.flow else { return Some(Uptime(0)) };
+        flow.ready_at().filter(|_| !self.is_muted && self.seal.is_used()).map(|at| at.max(self.pushes.held_until))
     }
 
     pub fn urgent_at(&self) -> Option<Uptime> {
-        self.flow.as_ref().map(Flow::pass_at)
+        self.flow.as_ref().filter(|_| self.seal.is_used()).map(Flow::pass_at)
     }
 
     /// How many frames it can take at once, which leaves a place in the batch for their poll.
@@ -209,22 +209,26 @@ impl Peer {
     }
 
     /// The frame in a datagram from its address, unless that may be from someone who does not hear the wire. A peer that
-    /// has lost the word can still answer a poll, or challenge what it has been sent.
-    pub fn screen<'a>(&mut self, now: Uptime, datagram: &'a [u8]) -> Option<&'a [u8]> {
-        if let Some(frame) = self.seal.open(datagram) {
-            self.heard_at = if frame.len() < datagram.len() { now } else { self.heard_at };
-            return Some(frame);
+    /// lacks the word can still answer a keepalive with an offer, or challenge what it has been sent.
+    pub fn screen<'a>(&mut self, now: Uptime, datagram: &'a [u8]) -> Result<&'a [u8], Unsealed> {
+        let opened = self.seal.open(datagram);
+        // A peer that is too old is kept, so that it is not counted again.
+        if opened.is_ok_and(|frame| frame.len() < datagram.len()) || matches!(opened, Err(Unsealed::TooOld { .. })) {
+            self.heard_at = now;
         }
-        let flow = self.flow.as_ref()?;
-        let is_expected = match Control::parse(datagram)? {
-            Control::Report { id, .. } | Control::Reply { id, .. } => flow.awaits(self.seal.poll_id(id)),
-            Control::Challenge(_) => {
+        let is_expected = |flow: &Flow| match Control::parse(datagram) {
+            Some(Control::Reply { id, .. }) => {
+                let (offer, _) = control::split_offer(control::after_reply(datagram).1);
+                flow.awaits(self.seal.poll_id(id)) && self.seal.is_shown_by_reply(id, offer)
+            }
+            Some(Control::Challenge(_)) if !self.seal.is_agreed() => true,
+            Some(Control::Challenge(_)) => {
                 (self.may_challenge || self.answers.awaited_since().is_some())
                     && !self.answers.has_just_let_in(now, flow.timeout_us())
             }
             _ => false,
         };
-        is_expected.then_some(datagram)
+        opened.or_else(|why| self.flow.as_ref().is_some_and(is_expected).then_some(datagram).ok_or(why))
     }
 
     /// Acts on one of its frames, and says what that was for. `may_answer` is asked before so many bytes answer a
@@ -237,7 +241,7 @@ impl Peer {
         asks: bool,
         mut may_answer: impl FnMut(&Wiring, usize, Traffic) -> bool,
     ) -> Traffic {
-        if !self.seal.is_bare(frame) {
+        if !seal::is_bare(frame) {
             (self.heard_at, self.may_challenge) = (wiring.now.uptime, false);
         }
         match Control::parse(frame) {
@@ -377,8 +381,10 @@ impl Peer {
             self.answers.hurry(wiring.now.uptime);
         }
         let (mut answer, mut heartbeat) = (flow.report(self.seal.reply_id(id)), Vec::new());
-        if let Some(terms) = terms {
+        if terms.is_some() {
             answer = answer.into_reply(wiring.heartbeat_age_us(), false);
+        }
+        if let Some(terms) = terms.filter(|_| self.seal.is_agreed()) {
             heartbeat =
                 terms.heartbeat_after.and_then(|after| self.heartbeat_frames(wiring, after)).unwrap_or_default();
             self.keepalive.hear(wiring, terms);
@@ -386,8 +392,7 @@ impl Peer {
         }
         let received = std::mem::replace(&mut self.last_received, Traffic::Ordinary);
         let traffic = if std::mem::take(&mut self.is_owed_report) { Traffic::Urgent } else { received };
-        let offer = terms.and_then(|_| self.seal.offer(id));
-        let frame = answer.with_first_of(&mut heartbeat, self.largest_frame(wiring), asks, offer);
+        let frame = answer.with_first_of(&mut heartbeat, self.largest_frame(wiring), asks, self.seal.offer());
         if may_answer(wiring, frame.len() + self.overhead_bytes(), traffic) {
             let _ = self.put(wiring, port, &frame, traffic);
         }
@@ -417,11 +422,7 @@ impl Peer {
             wiring.counts().dropped_frames += 1;
             return;
         }
-        // An earlier release takes no echo that has a word.
-        if !is_first && self.flow.as_ref().is_some_and(|flow| self.answers.are_echoes_refused(now, flow.timeout_us())) {
-            self.seal = Seal::None;
-        }
-        // The peer has forgotten this end's terms, and may now be of another release.
+        // The peer has forgotten this end's terms.
         self.keepalive = Keepalive::default();
         let earned = std::mem::replace(&mut self.echo_payer, Traffic::Probe);
         let payer = |left: Allowance| match earned {
@@ -431,12 +432,12 @@ impl Peer {
             Traffic::Sequel => Traffic::Sequel,
             _ => Traffic::Probe,
         };
-        // Only a report tells the peer of other limits, or that this end holds back.
+        // Only a report tells the peer of other limits, or that this end holds back. A new link's greeting is one.
         let limits = (self.largest_frame(wiring), wiring.spec().rate_bps);
         let is_usual = limits == (control::USUAL_MTU, control::USUAL_RATE_BPS) && !wiring.is_holding_back();
-        let echo = self.seal.echo(cookie, is_usual).to_frame();
+        let Some(echo) = self.seal.echo(cookie, is_usual || self.link.is_none()) else { return };
         // A frame that cannot be sent counts as lost.
-        let _ = self.put(wiring, port, &echo, payer(wiring.allowance()));
+        let _ = self.put(wiring, port, &echo.to_frame(), payer(wiring.allowance()));
         if let Some(poll) = self.flow.as_mut().map(|flow| flow.poll(now)) {
             self.send_poll(wiring, port, poll, payer(wiring.allowance()));
         }
@@ -531,11 +532,10 @@ impl Peer {
         self.send_poll(wiring, port, poll, traffic);
     }
 
-    /// Sends the nudge, if that is due. It is a report that answers no poll, which every release ignores.
+    /// Sends the nudge, if that is due. It is a report that answers no poll, which the peer ignores.
     pub fn nudge(&mut self, wiring: &mut Wiring, port: &mut Port) {
         if self.keepalive.nudge_at.take_if(|at| *at <= wiring.now.uptime).is_some() {
-            let mut frame = Control::Report { id: 0, received_bytes: 0 }.to_frame();
-            frame.extend(self.seal.trailer(&frame));
+            let frame = self.seal.sealed(&Control::Report { id: 0, received_bytes: 0 }.to_frame());
             let _ = port.send(wiring, self.target(), &frame, Traffic::Ordinary);
         }
     }

@@ -15,7 +15,7 @@ use super::port::Port;
 use crate::link::cohorts::Cohorts;
 use crate::link::datagram::Target;
 use crate::link::gateway::Parting;
-use crate::link::seal::Seal;
+use crate::link::seal::{Seal, Unsealed};
 use crate::link::{Wiring, control, datagram};
 
 pub struct Table {
@@ -57,8 +57,8 @@ impl Table {
     }
 
     /// See [`Peer::screen`].
-    pub fn screen<'a>(&mut self, now: Uptime, id: PeerId, datagram: &'a [u8]) -> Option<&'a [u8]> {
-        self.peers.get_mut(&id)?.screen(now, datagram)
+    pub fn screen<'a>(&mut self, now: Uptime, id: PeerId, datagram: &'a [u8]) -> Result<&'a [u8], Unsealed> {
+        self.peers.get_mut(&id).ok_or(Unsealed::Other)?.screen(now, datagram)
     }
 
     /// Gives a peer the seal of its row, whose desk sees each datagram first.

@@ -88,6 +88,9 @@ const LINK: &[Column<TransportReport>] = &[
     ("link_evicted_peers_total", "Guests that lost their place in a full table", |link| {
         Some(link.evicted_peers as f64)
     }),
+    ("link_too_old_peers_total", "Peers refused for running a Driftcast before 0.2.0", |link| {
+        Some(link.too_old_peers as f64)
+    }),
 ];
 
 const COUNTS: &[Column<Counts>] = &[

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use super::rigs::{Road, Shape};
 use super::{earn_cookie, pair, wait_for_problem};
+use crate::checks::gateway::SEAL;
 use crate::support::{Device, Fleet, Tap, address, group, noise, succeeds, udp, udp_at, wait_until};
 
 const HOLDING_BACK: &str = "budget is holding back";
@@ -66,7 +67,7 @@ fn a_guests_junk_and_a_restart_leave_a_gateways_reserve_alone() {
     let (gateway, stranger) = (fleet.start_issuer(&link), UdpSocket::bind(address()).unwrap());
     stranger.send_to(&earn_cookie(&stranger, gateway_at), gateway_at).unwrap();
     wait_until("the junk has cost twice the budget", || {
-        (0..100).for_each(|_| _ = stranger.send_to(&[0x7F; 1_400], gateway_at));
+        (0..100).for_each(|_| _ = stranger.send_to(&SEAL.sealed(&[0x7F; 1_396]), gateway_at));
         relay_of(&fleet)
             .try_status()
             .is_some_and(|status| status["transports"][0]["received_bytes"].as_u64() > Some(2_000_000))
@@ -86,7 +87,7 @@ fn a_spent_gateway_lets_in_many_trucks_that_share_a_carriers_address() {
     let _gateway = fleet.start_issuer(&[udp(gateway_at, &[]) + "&budget=2MB"]);
     first.send_to(&earn_cookie(&first, gateway_at), gateway_at).unwrap();
     wait_until("a guest has spent the budget", || {
-        (0..100).for_each(|_| _ = first.send_to(&[0x7F; 1_400], gateway_at));
+        (0..100).for_each(|_| _ = first.send_to(&SEAL.sealed(&[0x7F; 1_396]), gateway_at));
         gateway.try_status().is_some_and(|status| status["transports"][0]["problem"].is_string())
     });
     // These challenges take over half of the upkeep.

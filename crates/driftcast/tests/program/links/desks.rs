@@ -3,14 +3,15 @@
 use std::collections::BTreeSet;
 use std::net::{Ipv6Addr, SocketAddr};
 
-use driftcast::link::control::{Control, PUSH_BYTES, REPLY_BYTES, Terms};
+use driftcast::link::control::{Control, PUSH_BYTES, REPLY_BYTES, Terms, after_reply, split_offer};
 use driftcast::link::gateway::{Bulletin, MAX_ROWS, Pass, Target};
+use driftcast::link::seal::{Seal, marked_id};
 use driftcast_core::Bytes;
 use driftcast_core::node::{LinkId, Quiet};
-use driftcast_core::wire::parts;
+use driftcast_core::wire::{Part, parts};
 use driftcast_issuer::Change;
 
-use crate::checks::gateway::{Office, WIRE, guest};
+use crate::checks::gateway::{Office, SEAL, WIRE, guest};
 use crate::checks::support::station::Station;
 use crate::checks::support::{Rig, noise};
 
@@ -20,8 +21,6 @@ struct Truck {
     station: Station,
     link: LinkId,
     at: Target,
-    /// An earlier release has no keepalives and no acknowledgements.
-    is_earlier: bool,
     is_deaf: bool,
     up: Vec<Vec<u8>>,
     down: Vec<Vec<u8>>,
@@ -37,7 +36,7 @@ impl Truck {
     fn keep_alive(&mut self, office: &mut Office) {
         let digest = Terms::digest_of(self.station.node.digest());
         let (poll, terms) = (
-            Control::Poll { id: 1, padded_to: 0 },
+            Control::Poll { id: SEAL.keepalive_id(1).unwrap(), padded_to: 0 },
             Terms {
                 pause_us: 50 * SECOND,
                 is_quiet: false,
@@ -46,15 +45,16 @@ impl Truck {
                 heartbeat_after: None,
             },
         );
-        self.say(office, if self.is_earlier { poll } else { poll.with_terms(terms) }.to_frame());
+        self.say(office, poll.with_terms(terms).to_frame());
     }
 
     fn hear(&mut self, office: &mut Office, frame: &[u8]) {
         let Station { node, now, .. } = &mut self.station;
+        let frame = { SEAL }.open(frame).unwrap_or(frame);
         match Control::parse(frame) {
             None => _ = node.receive(*now, self.link, frame),
             Some(Control::Reply { .. }) => _ = node.receive(*now, self.link, &frame[REPLY_BYTES..]),
-            Some(Control::Push { token, index, count }) if !self.is_earlier => {
+            Some(Control::Push { token, index, count }) => {
                 node.receive_pushed(*now, self.link, &frame[PUSH_BYTES..]);
                 let ack = Control::Ack { token, digest: Terms::digest_of(node.digest()) };
                 (index + 1 == count).then(|| self.say(office, ack.to_frame()));
@@ -72,7 +72,7 @@ struct Yard {
 }
 
 impl Yard {
-    /// Trucks that are up to date have joined: one of an earlier release, one with default options, and one with a budget.
+    /// Trucks that are up to date have joined: two with default options, and one with a budget.
     fn new() -> Self {
         let (rig, list) = (Rig::new(1), noise(1, 5_000));
         rig.publish("list", &list);
@@ -84,11 +84,10 @@ impl Yard {
         };
         let mut office = Office::open(holder(), &[]);
         let join = |number| {
-            let (mut station, at, is_earlier) = (holder(), guest(number), number == 0);
+            let (mut station, at) = (holder(), guest(number));
             let link = station.node.add_link(station.now, WIRE);
-            station.node.quieten(link, Quiet { heartbeats: false, reports: !is_earlier, ..Quiet::default() });
-            let mut truck =
-                Truck { station, link, at, is_earlier, is_deaf: false, up: vec![], down: vec![], passes: vec![] };
+            station.node.quieten(link, Quiet { heartbeats: false, reports: true, ..Quiet::default() });
+            let mut truck = Truck { station, link, at, is_deaf: false, up: vec![], down: vec![], passes: vec![] };
             office.admit(at);
             truck.keep_alive(&mut office);
             truck
@@ -165,7 +164,28 @@ fn a_routine_releases_bytes_go_unasked_only_to_a_truck_without_a_budget() {
     let mut yard = Yard::new();
     yard.publish(900, false);
     let bytes_to = |number| yard.office.sent.iter().filter(|(to, _)| *to == guest(number)).map(|it| it.1.len()).sum();
-    assert_eq!([0, 1, 2].map(bytes_to).map(|bytes: usize| bytes > 900), [false, true, false]);
+    assert_eq!([0, 1, 2].map(bytes_to).map(|bytes: usize| bytes > 900), [true, true, false]);
+}
+
+#[test]
+fn a_guest_draws_no_data_until_it_has_used_the_word_that_it_is_offered() {
+    let (mut yard, new) = (Yard::new(), guest(7));
+    yard.office.take_datagram(new, &yard.office.echo(new));
+    yard.publish(3_000, false);
+    yard.run(5);
+    let request = yard.trucks[2].up.iter().find(|frame| parts(frame).any(|it| matches!(it, Part::Request(_)))).unwrap();
+    let terms = Terms { pause_us: 1, is_quiet: false, is_metered: false, digest: [0; 3], heartbeat_after: Some(0) };
+    let mut answers_to = |datagram: &[u8]| {
+        assert_eq!(yard.office.take_datagram(new, datagram), None);
+        Vec::from_iter(yard.office.sent.drain(..).filter(|(to, _)| *to == new).map(|(_, frame)| frame))
+    };
+    for too_old in [Control::Poll { id: 1, padded_to: 0 }, Control::Keepalive { id: 1, terms }] {
+        assert!(answers_to(&too_old.to_frame()).is_empty());
+    }
+    let answers = answers_to(&Control::Keepalive { id: marked_id(1), terms }.to_frame());
+    assert!(answers.concat().len() < 100 && answers_to(request).is_empty());
+    let word = split_offer(after_reply(&answers[0]).1).0.unwrap();
+    assert!(answers_to(&Seal::Taken(word).sealed(request)).concat().len() > 3_000);
 }
 
 #[test]
@@ -286,6 +306,27 @@ fn a_restart_pushes_again_what_was_in_progress_and_nothing_older() {
         yard.run(10);
         yard.assert_all_current_without_links();
         assert_eq!(yard.trucks[1].down.len(), 1);
+    }
+}
+
+/// A real gateway of each release that keeps rows wrote the file. It had a default truck, and one with `budget=1MB&mtu=300`.
+#[test]
+fn the_rows_of_every_release_open_and_those_with_a_word_are_pushed_to() {
+    let files: [(&[u8], _); 2] = [
+        (include_bytes!("../../fixtures/rows/c853730"), [(7502, 1_400, false, false), (7602, 300, true, false)]),
+        (include_bytes!("../../fixtures/rows/8e85c00"), [(7503, 1_400, false, true), (7603, 300, true, true)]),
+    ];
+    for (file, guests) in files {
+        let mut yard = Yard::new();
+        yard.office = Office::open(yard.office.station, file);
+        yard.publish(400, true);
+        let (rows, sent) = (&yard.office.shared.rows, &yard.office.sent);
+        let read = yard.office.guests().into_iter().map(|guest| {
+            let key = rows.places.key(guest).unwrap();
+            let habits = rows.shard_of(key).get(key).unwrap().habits;
+            (guest.0.port(), habits.mtu, habits.is_metered, sent.iter().any(|(to, _)| *to == guest))
+        });
+        assert_eq!(Vec::from_iter(read), guests);
     }
 }
 

@@ -19,11 +19,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use crate::checks::gateway::SEAL;
 use crate::support::{Air, Device, Fleet, Tap, address, group, noise, udp, udp_at, wait_until};
 use rustix::pty::{OpenptFlags, grantpt, openpt, ptsname, unlockpt};
 
 const CHALLENGE: u8 = 0xF0;
-const ECHO: u8 = 0xF1;
+const ECHOES: [u8; 2] = [0xF1, 0xF8];
 
 /// A stopped holder of one bundle, and a device that lacks it.
 fn pair(len: usize) -> (Fleet, Device, Device, Vec<u8>) {
@@ -114,7 +115,7 @@ fn a_stranger_gets_no_more_than_it_sent_until_it_echoes_its_cookie() {
         let (sent, answered, challenges, echoes_pass) =
             (sent.clone(), answered.clone(), challenges.clone(), echoes_pass.clone());
         move |from, frame| {
-            let passes = frame[0] != ECHO || echoes_pass.load(Ordering::SeqCst) == 1;
+            let passes = !ECHOES.contains(&frame[0]) || echoes_pass.load(Ordering::SeqCst) == 1;
             if passes {
                 (if from == truck_at { &sent } else { &answered }).fetch_add(frame.len() as u64, Ordering::SeqCst);
             }
@@ -139,7 +140,7 @@ fn earn_cookie(socket: &UdpSocket, gateway: SocketAddr) -> Vec<u8> {
         socket.send_to(&[0xF2; 9], gateway).unwrap();
         socket.recv(&mut frame).is_ok_and(|len| len == 9 && frame[0] == CHALLENGE)
     });
-    [&[ECHO], &frame[1..9]].concat()
+    SEAL.sealed(&[&ECHOES[..1], &frame[1..9]].concat())
 }
 
 #[test]

@@ -10,6 +10,7 @@ use driftcast_core::wire::{Part, SEAL_BYTES, parts};
 
 use super::earn_cookie;
 use super::rigs::Balancer;
+use crate::checks::gateway::SEAL;
 use crate::support::{Device, Fleet, Process, address, driftcast, fails, noise, succeeds, udp, wait_until};
 
 struct Site {
@@ -59,7 +60,9 @@ fn admit_idlers(at: SocketAddr, count: u32) {
     let terms = Terms { pause_us: 1, is_quiet: false, is_metered: false, digest: [0; 3], heartbeat_after: None };
     for number in 0..count {
         let socket = UdpSocket::bind((Ipv4Addr::from_bits(0x7F02_0001 + number), 0)).unwrap();
-        for frame in [earn_cookie(&socket, at), Control::Keepalive { id: 1, terms }.to_frame()] {
+        for frame in
+            [earn_cookie(&socket, at), Control::Keepalive { id: SEAL.keepalive_id(1).unwrap(), terms }.to_frame()]
+        {
             socket.send_to(&frame, at).unwrap();
         }
     }
@@ -98,6 +101,31 @@ fn a_gateway_that_was_killed_pushes_to_a_truck_that_has_not_spoken_since_and_an_
         truck.wait_for("list", &list(version));
     }
     assert_eq!(saved_bytes(&site.fleet.unenrolled("issuer/relay")), 0);
+}
+
+#[test]
+fn a_guest_that_is_too_old_is_counted_once_and_sent_nothing_with_rows_or_without() {
+    for options in ["", "?rate=900kbit"] {
+        let (fleet, at) = (Fleet::new(), address());
+        fleet.publish("list", &list(0));
+        let gateway = fleet.holder("gateway", "list", &list(0));
+        let (_daemon, old) = (gateway.start(&[format!("udp://{at}{options}")]), UdpSocket::bind(address()).unwrap());
+        let echo = earn_cookie(&old, at);
+        let terms = Terms { pause_us: 1, is_quiet: false, is_metered: false, digest: [0; 3], heartbeat_after: None };
+        for poll in [Control::Keepalive { id: 1, terms }, Control::Poll { id: 2, padded_to: 0 }] {
+            for frame in [&echo[..echo.len() - SEAL_BYTES], &poll.to_frame(), b"its greeting"] {
+                old.send_to(frame, at).unwrap();
+            }
+        }
+        wait_until("both greetings are dropped", || gateway.link_count("dropped_frames") == 2);
+        assert_eq!(gateway.link_count("too_old_peers"), 1);
+        let said = succeeds(driftcast().args(["device", "status"]).arg(&gateway.data));
+        assert!(said.contains("1 peer(s) were refused as too old"), "{said}");
+        let mut frame = [0; 2_000];
+        while let Ok(len) = old.recv(&mut frame) {
+            assert!(matches!(Control::parse(&frame[..len]), Some(Control::Challenge(_))));
+        }
+    }
 }
 
 #[test]
