@@ -76,7 +76,7 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=1, help="picks the bundles and faults; timing still varies")
     parser.add_argument("--duration", type=float, default=120, metavar="SECONDS", help="how long the faults go on")
     parser.add_argument("--program", type=Path, help="the driftcast binary; by default it is built")
-    parser.add_argument("--earlier", type=Path, help="an earlier release's binary, to start from and to run beside")
+    parser.add_argument("--earlier", type=Path, help="the last release's binary, to start from and to run beside")
     parser.add_argument("--bucket", action="store_true", help="run two issuer machines that share SeaweedFS's S3 server")
     parser.add_argument("--remote", action="store_true", help="reach the trucks by gateways, mirrors and a slow beam")
     parser.add_argument("--rollouts", action="store_true", help="stage, schedule, widen, promote and cancel releases too")

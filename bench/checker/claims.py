@@ -47,8 +47,6 @@ FORGET = ("wipe_all", "restore_without_floor", "restore_with_floor")
 LOSE_FLOOR = (*FORGET, "lose_floor")
 # After these a device may not remember how its clock has moved.
 LOSE_CLOCK = (*FORGET, "full_disk")
-# An earlier build keeps no spare of its clock, and forgets after these too.
-LOSE_NOTES = ("wipe", "restore", "corrupt", "corrupt_running")
 
 Faults = Iterator[tuple[str, Any]]
 
@@ -112,10 +110,6 @@ class History:
         issuers = (one for one in self.knowledge.clock_errors(ISSUERS) if one["error_s"] > SKEW_S and one["t0"] < by)
         is_refuted = any(since + SKEW_S < one["t1"] + one["error_s"] for one in issuers)
         return is_refuted and self.suffered(node, LOSE_FLOOR, fast_at, by)
-
-    def is_earlier_build(self, read: Event) -> bool:
-        upgrades = (one["t1"] for one in self.of["upgraded"] if one["node"] == read["node"])
-        return bool(self.of["site"][0]["has_earlier"]) and read["t0"] < min(upgrades, default=math.inf) + FOLLOW_S
 
     def published_as(self, shown: Event) -> Iterator[Event]:
         """The publications whose bundles were signed with the version that an issuer's status shows."""
@@ -195,7 +189,7 @@ def urgent_stands(history: History) -> Faults:
         held_in, read_in = (min(history.versions(one), default=0) >> 40 for one in (held, read))
         is_overruled = any(held_in < revoked["epoch"] <= read_in for revoked in history.of["keys-revoked"])
         has_forgotten = history.suffered(read["node"], FORGET, held["t0"], read["t1"])
-        return is_overruled or has_forgotten or history.is_earlier_build(read)
+        return is_overruled or has_forgotten
 
     def is_unknown_to_all(urgent: Event, held: Event, read: Event) -> bool:
         """The device has lost all its records, and a machine that vouches to it may never have heard of the release."""
@@ -308,7 +302,7 @@ def issue_spans(history: History, publish: Event) -> list[tuple[float, float]]:
     """The times by which a command may date its release."""
     errors_s = history.knowledge.errors_during(publish["node"], publish["t0"], publish["t1"])
     spans = [(publish["t0"] + error_s, publish["t1"] + error_s) for error_s in errors_s]
-    if BUCKET in history.knowledge.places(publish) and not history.is_earlier_build(publish):
+    if BUCKET in history.knowledge.places(publish):
         # The bucket's clock is right, and can be read to within a second and a round trip.
         latest = 2 * publish["t1"] - publish["t0"] + CLOCK_STEP_S
         spans = [(min(first, publish["t0"]), min(last, latest)) for first, last in spans]
@@ -316,13 +310,6 @@ def issue_spans(history: History, publish: Event) -> list[tuple[float, float]]:
 
 
 def honest_age(history: History) -> Faults:
-    def may_have_forgotten(node: str, since: float, by: float) -> bool:
-        upgraded = min((one["t1"] for one in history.of["upgraded"] if one["node"] == node), default=math.inf)
-        had_no_spare = history.of["site"][0]["has_earlier"] and history.suffered(
-            node, LOSE_NOTES, since, min(by, upgraded + FOLLOW_S)
-        )
-        return had_no_spare or history.suffered(node, LOSE_CLOCK, since, by)
-
     def is_known(publish: Event, by: float) -> bool:
         """A machine cannot know what the other has published without the bucket, or what the bucket has lost."""
         return not history.knowledge.has_bucket or BUCKET in history.knowledge.keepers(publish, by)
@@ -336,12 +323,7 @@ def honest_age(history: History) -> Faults:
         return any(publish["t0"] < one["t1"] < active["t0"] for one in both)
 
     # The checker only sees that the spare of a clock is gone. That excuses a device only if a fault took it.
-    lost_clocks = [
-        one
-        for one in history.of["clock-lost"]
-        if history.suffered(one["node"], LOSE_FLOOR, 0, one["t1"])
-        or (history.is_earlier_build(one) and history.suffered(one["node"], (*LOSE_NOTES, "power_cut"), 0, one["t1"]))
-    ]
+    lost_clocks = [one for one in history.of["clock-lost"] if history.suffered(one["node"], LOSE_FLOOR, 0, one["t1"])]
     acked = group(history.acked, "cls")
     # A rollout signs one bundle in several decisions, so `signed_as_ordered` checks those dates.
     for signed in (one for one in history.of["signed"] if one["cls"] not in history.orders.classes):
@@ -356,7 +338,7 @@ def honest_age(history: History) -> Faults:
         must_know = is_exact and not any(one["node"] == read["node"] and one["t0"] - FOLLOW_S < read["t1"] for one in lost_clocks)
         if must_know and (read["age_s"] is None or read["confirmed_age_s"] is None):
             yield "no age, although the clock is right", read
-        if not release or (own and may_have_forgotten(read["node"], own[0]["t0"], read["t1"])):
+        if not release or (own and history.suffered(read["node"], LOSE_CLOCK, own[0]["t0"], read["t1"])):
             continue
         if read["age_s"] is not None:
             now = release["issued"] + read["age_s"]
@@ -379,7 +361,7 @@ def honest_max_age(history: History) -> Faults:
     for read in passes:
         if not read["sha"] or read["confirmed_age_s"] is None or read["confirmed_age_s"] > read["max_age_s"]:
             yield "it passed without a lately confirmed bundle", read
-        elif not read["is_earlier"] and (sign := next(signs.of_lacked_revocations(read), None)):
+        elif sign := next(signs.of_lacked_revocations(read), None):
             yield "it passed although a revocation was known", (sign, read)
 
 
@@ -634,8 +616,6 @@ def audit_proves_decisions(history: History) -> Faults:
         proofs = {tuple(line[:3]): line[3] for line in audit["lines"]}
         for publish in (one for one in history.acked if history.knowledge.keepers(one, audit["t1"])):
             allowed = {"proven"}
-            if history.is_earlier_build(publish):
-                allowed |= {"before-upgrade", "earlier-program"}
             if any(publish["version"] >> 40 < one["epoch"] for one in history.of["keys-revoked"]):
                 allowed.add("revoked-key")
             if (proof := proofs.get((publish["cls"], publish["version"], publish["sha"]))) not in allowed:

@@ -34,8 +34,6 @@ class Device(Machine):
         self.classes, self.api_port = classes, api_port
         # How many times less often it is watched. The watchers share one interpreter with the air.
         self.slack = 1
-        # The options that an earlier release would refuse.
-        self.later_options: list[str] = []
         # The stored releases that the record has, each with the life and the number of losses at which it was seen.
         self.noted: set[tuple[int, int, str]] = set()
         # In a run with rollouts, the groups that it was given, and what status last said of its draw.
@@ -52,17 +50,10 @@ class Device(Machine):
         self.record.add("device", node=name, classes=classes, cap_bytes=cap_mb * 1_000_000)
         self.must(*self.enrolment)
 
-    def upgrade(self) -> None:
-        super().upgrade()
-        self.arguments += self.later_options
-
     def join_groups(self, groups: list[str]) -> None:
-        self.groups, options = groups, [f"--group={name}" for name in groups]
+        self.groups = groups
         self.record.add("groups", node=self.name, groups=groups)
-        if self.program == self.site.earlier:
-            self.later_options += options
-        else:
-            self.arguments += options
+        self.arguments += [f"--group={name}" for name in groups]
 
     def waits_for_fast_clock(self, newest: dict[str, int]) -> bool:
         """Whether it knows the newest versions, and withholds them because it takes every heartbeat for over a day old."""
@@ -144,9 +135,9 @@ class Device(Machine):
                 if shown.get("rollout"):
                     fields["rollout"] = {name: shown["rollout"][name] for name in ("state", "version", "sha256", "not_before_unix_s")}
                 if is_called_fresh:
-                    fields |= {"max_age_s": MAX_AGE_S, "daemon": status["daemon"], "is_earlier": self.program == self.site.earlier}
+                    fields |= {"max_age_s": MAX_AGE_S, "daemon": status["daemon"]}
                 self.saw(via, cls, began, shown["sha256"], newest=shown["newest_version"], **fields)
-        if self.groups is not None and self.program != self.site.earlier:
+        if self.groups is not None:
             first_share = round(float(status.get("first_stage", "100%").removesuffix("%")) * EVERYONE / 100)
             self.member = {"t0": began, "node": self.name, "first_share": first_share, "groups": self.groups}
             self.record.add("member", **self.member)

@@ -115,7 +115,7 @@ def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     for losses in [[floor_lost], [data_lost], [floor_lost, at(3, data_lost)]] + [[floor_lost, data_lost]] * history.knowledge.has_bucket:
         yield claims.honest_age, "superseded", [at(1, accepted), *losses, at(4, publish), confirmed]
     yield claims.honest_age, "issue time", [release | {"issued": publish["t1"] + 1}]
-    fresh = status | {"node": "new-c", "max_age_s": 30, "confirmed_age_s": 1, "daemon": "running", "is_earlier": False}
+    fresh = status | {"node": "new-c", "max_age_s": 30, "confirmed_age_s": 1, "daemon": "running"}
     yield claims.honest_max_age, "lately confirmed", [fresh | {"confirmed_age_s": 31}]
     warned = at(2, file | {"node": "new-c", "missing_urgent": urgent["version"]})
     revocation = at(1, release | dict.fromkeys(("version", "urgent", "decision", "restates"), urgent["version"]) | {"statement": NOBODYS})
@@ -210,9 +210,9 @@ def remote_lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     yield remote_claims.mirrors_stay_whole, "lacks", [head | later | {"missing": [1]}]
     yield remote_claims.budgets_cap_bills, "billed", [bill | {"t1": bill["t1"] + 1, "bytes": bill["bytes"] + bill["budget"] // 2}]
     for has_rows, wait_s in ((True, 30), (False, 80)):
-        late = {"earlier": [], "has_rows": has_rows, "arrived_at": push["holds_at"] + wait_s}
+        late = {"has_rows": has_rows, "arrived_at": push["holds_at"] + wait_s}
         yield remote_claims.pushes_resume, "waited", [push | late]
-    yield remote_claims.pushes_resume, "ten minutes", [push | {"earlier": [push["node"]], "arrived_at": None}]
+    yield remote_claims.pushes_resume, "ten minutes", [push | {"arrived_at": None}]
     yield remote_claims.fountain_is_heard, "no symbols", [history.of["remote"][0] | {"listeners": ["new-c"]}]
 
 
@@ -225,7 +225,7 @@ def rollout_lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     status = next(read for read, _ in history.final("status") if (read["node"], read["cls"]) == (WITNESS, scheduled["cls"]))
     file = {"kind": "read", "via": "active", "node": "stranger", "cls": staged["cls"], "sha": staged["sha"]}
     member = {"kind": "member", "node": "stranger", "first_share": staged["terms"]["share"] + 1, "groups": ["other"]}
-    stranger = [at(0, member | {"kind": kind}) for kind in ("groups", "upgraded", "member")]
+    stranger = [at(0, member | {"kind": kind}) for kind in ("groups", "member")]
 
     def on(release: Event, **terms: object) -> Event:
         return release | {"terms": release["terms"] | terms}
@@ -247,8 +247,6 @@ def rollout_lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     before_widening = {"t0": staging["t1"], "t1": staging["t1"]}
     hasty = [one | before_widening | {"first_share": staged["terms"]["share"]} for one in [*stranger, file]]
     yield rollout_claims.only_the_audience, "outside", [*hasty, hasty[1] | {"t0": 0}]
-    earlier_site = history.of["site"][0] | {"has_earlier": True, "t1": 0}
-    yield rollout_claims.only_the_audience, "earlier build", [earlier_site, stranger[0] | {"groups": staged["terms"]["groups"]}, at(1, file)]
     early = file | {"cls": scheduled["cls"], "sha": scheduled["sha"]} | dict.fromkeys(("t0", "t1"), scheduled["terms"]["date"] - 0.001)
     fast = at(1, {"kind": "clock", "node": "stranger", "error_s": 9 * DAY_S})
     long_ago = [fast | {"node": ISSUER, "t0": 1, "t1": 1, "error_s": 0.002}, fast | {"node": ISSUER, "t0": 2, "t1": 2, "error_s": 0}]

@@ -63,12 +63,10 @@ class OfficeFaults(Faults):
         time.sleep(self.rng.uniform(0, most_s))
 
     def upgrade(self) -> None:
-        """Machines that share a bucket are upgraded together."""
-        with ExitStack() as stack:
-            for office in self.offices:
-                stack.enter_context(office.switched_off(lose_power=self.rng.random() < 0.5))
-                office.upgrade()
+        """Machines that share a bucket are upgraded in turn."""
         for office in self.offices:
+            with office.switched_off(lose_power=self.rng.random() < 0.5):
+                office.upgrade()
             office.start()
 
     def overlap(self) -> None:

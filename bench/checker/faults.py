@@ -141,11 +141,7 @@ class Faults:
         self.aim()
         with self.machine.switched_off(lose_power=self.rng.random() < 0.5):
             self.machine.upgrade()
-            self.after_upgrade()
         self.come_back()
-
-    def after_upgrade(self) -> None:
-        """Before the new build has run."""
 
     def after_power_cut(self) -> None:
         """While nothing else runs on the machine."""
@@ -229,12 +225,9 @@ class DeviceFaults(Faults):
     machine: Device
     # Since when the floor may be one that the daemon had to begin.
     makeshift_since: float | None = None
-    has_lost_floor = False
 
     def deck(self) -> list[Fault]:
-        own = [self.wipe, self.wipe_all, self.restore_without_floor, self.corrupt_running, self.old_parcel]
-        # The floors of an earlier build name no inode, so their copies are believed.
-        own += [self.restore_with_floor] * (not self.machine.site.earlier)
+        own = [self.wipe, self.wipe_all, self.restore_without_floor, self.corrupt_running, self.old_parcel, self.restore_with_floor]
         return [*super().deck(), *own, *[self.power_cut_once_read] * 3, *[self.pause_once_read] * 2]
 
     def come_back(self) -> None:
@@ -286,18 +279,11 @@ class DeviceFaults(Faults):
 
     def replace(self, lost: list[Path], backup: Path | None = None, with_floor: bool = False) -> float:
         if self.machine.floor in lost:
-            self.has_lost_floor = True
             # Status can no longer say so once this floor is gone.
             if self.makeshift_since and self.is_makeshift():
                 self.machine.record.add("makeshift", self.makeshift_since, node=self.machine.name)
-            if self.machine.program != self.machine.site.earlier:
-                self.expect_makeshift()
-        return super().replace(lost, backup, with_floor)
-
-    def after_upgrade(self) -> None:
-        """A floor that the earlier build has written again must be believed. If it has not, the new build finds it lost."""
-        if self.has_lost_floor and not any(self.machine.floor.glob("floor-?")):
             self.expect_makeshift()
+        return super().replace(lost, backup, with_floor)
 
     def expect_makeshift(self) -> None:
         if not self.makeshift_since:

@@ -135,10 +135,8 @@ class Office(Machine):
             began = time.time()
             done = self.run("issuer", verb, self.data, cls, *arguments, "--json", *flags, variables=variables)
         # A release that no neighbour took in time is said to be saved, so it is held to every promise of an acknowledged one.
-        # An earlier build exits with 1 for it, or with 0 if it has no daemon.
-        is_earlier = done.args[0] == self.site.earlier
-        is_saved = done.returncode == (1 if is_earlier else ONLY_HERE) and SAVED in done.stderr
-        is_warned = done.returncode == (0 if is_earlier or "--without-store" not in flags else ONLY_HERE) and "nothing sends it" in done.stderr
+        is_saved = done.returncode == ONLY_HERE and SAVED in done.stderr
+        is_warned = done.returncode == (0 if "--without-store" not in flags else ONLY_HERE) and "nothing sends it" in done.stderr
         is_unsent = is_saved and not (is_warned and done.returncode == ONLY_HERE)
         done.returncode = 0 if is_saved else done.returncode
         reply = json.loads(done.stdout) if done.returncode == 0 else {}
@@ -172,17 +170,13 @@ class Office(Machine):
         began, before = time.time(), self.status()["epoch"]
         command: list[str | Path] = ["issuer", verb, self.data, "--key", self.root_key, "--unheard"]
         # No thief has written to the log, so the operator trusts what the other machine published too.
-        listed = self.run(*command, "--dry-run").stdout if verb == "revoke" and self.can_list() else ""
+        listed = self.run(*command, "--dry-run").stdout if verb == "revoke" else ""
         done = self.run(*command, *(f"--trust={version}" for version in re.findall(r"version (\d+).*not trusted", listed)))
         # The command also fails if it has changed the keys, and a class needs the operator.
         if self.status()["epoch"] != before + 1:
             self.record.add("trouble", node=self.name, what=f"{verb} made no root: {done.stderr}")
         if verb == "revoke":
             self.record.add("keys-revoked", began, node=self.name, epoch=before + 1)
-
-    def can_list(self) -> bool:
-        """An earlier build's `revoke` has no dry run."""
-        return "--dry-run" in self.must("issuer", "revoke", "--help")
 
     def take_keys(self, other: "Office") -> None:
         for key in other.data.glob("keys/*.key"):

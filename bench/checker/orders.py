@@ -26,7 +26,7 @@ def includes(terms: Event, first_share: int, groups: Iterable[str]) -> bool:
 
 
 def due_release(general: Event, staged: Event | None, member: Event | None) -> Event:
-    """`member` is what a device's status says of its draw and groups. An earlier build has neither."""
+    """`member` is what a device's status says of its draw and groups."""
     if staged and member and includes(staged["terms"], member["first_share"], member["groups"]):
         return staged if staged["terms"]["date"] < member["t0"] else general
     return general

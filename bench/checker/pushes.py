@@ -73,5 +73,4 @@ class PushFaults(DeviceFaults):
         for truck in self.trucks:
             fields = {"name": fault.__name__, "has_rows": fault in self.keeping_rows()}
             fields |= {"holds_at": arrived[gateway.name], "arrived_at": arrived[truck.name]}
-            earlier = [one.name for one in (gateway, truck) if one.program == gateway.site.earlier]
-            gateway.record.add("push", began, node=gateway.name, truck=truck.name, earlier=earlier, **fields)
+            gateway.record.add("push", began, node=gateway.name, truck=truck.name, **fields)

@@ -73,10 +73,7 @@ class RemoteRun(Run):
         device = super().make_device(name, classes, cap_mb, links)
         device.slack = 2
         if name in WRITERS:
-            device.later_options = [f"--mirror={self.mirror.root}", *[f"--serve={SERVER}"] * (name == WRITERS[0])]
-        # An earlier release has no such links.
-        if name in [*BUDGETS, *READERS] or (name in WRITERS and not self.site.earlier):
-            device.upgrade()
+            device.arguments += [f"--mirror={self.mirror.root}", *[f"--serve={SERVER}"] * (name == WRITERS[0])]
         return device
 
     def make_dealer(self, device: Device, calm: threading.Event) -> Faults:

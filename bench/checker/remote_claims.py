@@ -23,11 +23,9 @@ WRITER_STEP_S = 7
 def pushes_resume(history: History) -> Faults:
     """Times count from when the gateway is back and has the revocation active, so its slow start is no excuse and no fault."""
     for push in history.of["push"]:
-        # An earlier gateway saves no rows, and docs/known-issues.md has the wait of an earlier truck that has lost its row.
-        is_bounded = push["node"] not in push["earlier"] and (push["has_rows"] or not push["earlier"])
         if not push["holds_at"] or not push["arrived_at"]:
             yield "no revocation within ten minutes", push
-        elif is_bounded and push["arrived_at"] - push["holds_at"] > CALL_S + (0 if push["has_rows"] else KEEPALIVE_S):
+        elif push["arrived_at"] - push["holds_at"] > CALL_S + (0 if push["has_rows"] else KEEPALIVE_S):
             yield "a truck waited beside a gateway that had its revocation", push
 
 

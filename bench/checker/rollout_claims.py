@@ -83,10 +83,7 @@ def only_the_audience(history: History) -> Faults:
         if (read["node"], read["sha"]) in admitted:
             continue
         audience = history.orders.audience(staging, read["t1"])
-        is_upgraded = any(one["node"] == read["node"] and one["t0"] < read["t1"] for one in history.of["upgraded"])
-        if history.of["site"][0]["has_earlier"] and not is_upgraded and audience["share"] < EVERYONE:
-            yield "an earlier build runs a staged bundle", (audience, read)
-        elif not includes(audience, min(first_shares(read)), history.orders.groups[read["node"]]):
+        if not includes(audience, min(first_shares(read)), history.orders.groups[read["node"]]):
             yield "active outside its audience", (audience, read)
         else:
             admitted.add((read["node"], read["sha"]))

@@ -15,7 +15,7 @@ from .office import ROLLED
 from .operators import GROUPS, Operator
 from .orders import EVERYONE, PROMOTE, STAGE, due_release
 from .record import STAGED_STEP, Event
-from .remote import BUDGETS, LISTENERS, READERS, WRITERS, RemoteRun
+from .remote import BUDGETS, LISTENERS, RemoteRun
 from .run import CONTACT_S, UNHURT, Run
 
 STAGED, SCHEDULED, BOTH, CANCELLED = ROLLED
@@ -75,7 +75,7 @@ class RolloutRun(Run):
         operator = self.operator(SCHEDULED)
         operator.publish(urgent=True)
         order = self.expect(operator.give(STAGE, EVERYONE, date=int(time.time()) + NOTICE_S))
-        devices = [device for device in self.takers(SCHEDULED) if device.program != self.site.earlier]
+        devices = self.takers(SCHEDULED)
 
         def is_ready(device: Device) -> bool:
             shown = device.read_status().get("classes", {}).get(SCHEDULED, {}).get("rollout") or {}
@@ -136,9 +136,6 @@ class RolloutRun(Run):
         return [*super().load(calm), *(partial(self.operator(cls).keep_ordering, calm, staged, dated) for cls, staged, dated in kinds)]
 
     def hurt(self, duration_s: float) -> None:
-        if self.site.earlier:
-            # An earlier issuer has no rollouts.
-            OfficeFaults(self.offices, self.air, self.over, self.own_rng()).upgrade()
         self.drill_widening()
         self.drill_schedule()
         super().hurt(duration_s)
@@ -163,7 +160,4 @@ class RolloutRun(Run):
 
 
 class RemoteRolloutRun(RolloutRun, RemoteRun):
-    def takers(self, cls: str) -> list[Device]:
-        """An earlier build writes no mirror, so its readers have no holder until the writers are upgraded."""
-        has_mirror = all(device.program != self.site.earlier for device in self.devices if device.name in WRITERS)
-        return [device for device in super().takers(cls) if has_mirror or device.name not in READERS]
+    """Rollouts that travel by gateways and mirrors."""

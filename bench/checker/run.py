@@ -56,7 +56,7 @@ class Run:
         air.wire(STANDBY, "gate-b")
         for name in (ISSUER, STANDBY):
             air.wire(name, WITNESS)
-        self.record.add("site", has_bucket=has_bucket, has_earlier=bool(site.earlier))
+        self.record.add("site", has_bucket=has_bucket)
         # With a bucket, the time goes to the drills and not to the largest class.
         self.streams = dict(list(STREAMS.items())[: -1 if has_bucket else None])
         self.classes = [*self.streams, *DRILLED[: None if has_bucket else 3]]
