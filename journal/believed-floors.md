@@ -119,6 +119,7 @@ another number. `cp -a` of the newest floor over itself cost a wait too. I had n
 | **A file that is never replaced, and gains a line at each return from an earlier release. Each floor names the count.** | Chosen. A backup of links shares that file, so its floor names too low a count. No two names in the live directory share an inode, and a write costs no more syncs. |
 
 `linked_floor_is_replaced_by_earlier_release` believed three restores of three before, and none now. My wrong guess was that the evidence had to be in the replaced files themselves.
+The count and that script went when [downgrades lost their support](older-programs.md).
 
 Four pairs of runs are left that no design can tell apart.
 

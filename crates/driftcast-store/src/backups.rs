@@ -13,7 +13,7 @@ use crate::disk::{Access, Disk, Inode};
 use crate::paths::Paths;
 use crate::sealed;
 
-/// It follows the sealed bytes, so an earlier release takes such a file for a damaged one.
+/// It follows the sealed bytes, so only [`read_replaced`] takes such a file for intact.
 const REPLACED: &[u8] = b"\nA later floor has replaced this file.\n";
 /// The extension of the names that [`hold`] gives.
 const HELD: &str = "held";

@@ -1,7 +1,7 @@
 //! The floor's two files, and whether they can be believed.
 //!
-//! An old floor is as intact as the newest, so each file ends in an [`Origin`] that says how it was made. Earlier releases
-//! read past it, and write none.
+//! An old floor is as intact as the newest, so each file ends in an [`Origin`] that says how it was made. The oldest files
+//! have none.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -9,13 +9,13 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::backups;
 use crate::disk::{Access, Disk, Inode, Unsynced, if_present, temp_path};
 use crate::error::{StoreError, cannot};
 use crate::floor::FloorRecord;
 use crate::meter::Meter;
 use crate::paths::Paths;
 use crate::sealed::{self, Sealed, patiently};
-use crate::{backups, upgrades};
 
 /// Earlier releases put a file of this name in the data while they used a floor on a bare mount point. They put another
 /// in that floor, named after the first one's identity.
@@ -86,8 +86,8 @@ pub(crate) enum Making {
     Makeshift,
 }
 
-/// What follows the record in each file. The [count of upgrades](upgrades) and [`FloorRecord::complete_since`] come
-/// last, as far as there are any.
+/// What follows the record in each file. If there is a [`FloorRecord::complete_since`], an unused number and that date
+/// come last.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 enum Origin {
     Makeshift,
@@ -163,8 +163,7 @@ enum File {
 impl File {
     fn read(disk: &dyn Disk, paths: &Paths, path: &Path) -> Result<Self, StoreError> {
         // A daemon may replace the file between any two looks at it.
-        let (earlier_inode, earlier_upgrades) =
-            (disk.inode(path).ok().flatten(), upgrades::count(disk, paths).unwrap_or(0));
+        let earlier_inode = disk.inode(path).ok().flatten();
         let (body, is_replaced) = match sealed::read(disk, path)? {
             Sealed::Missing => return Ok(Self::Missing),
             Sealed::Damaged => match backups::read_replaced(disk, path) {
@@ -175,7 +174,6 @@ impl File {
             Sealed::Intact(body) => (body, false),
         };
         let decoded = decode(&body).ok_or_else(|| StoreError::UnknownContents { path: path.into() })?;
-        let is_replaced = is_replaced || decoded.origin.is_some() && decoded.upgrades < earlier_upgrades;
         Ok(match patiently(|| judge(disk, paths, path, &decoded, earlier_inode)) {
             Ok(file) if is_replaced => Self::Intact(Intact {
                 disbelief: file.disbelief.max(Some(Disbelief::Copied)),
@@ -283,7 +281,7 @@ fn is_stand_in_current(disk: &dyn Disk, paths: &Paths) -> io::Result<Option<bool
 fn is_second_unfinished(disk: &dyn Disk, paths: &Paths, first: &Intact) -> bool {
     let [first_path, path] = paths.floor_copies();
     let whole = match first.has_origin {
-        true => encode(disk, paths, &path, &first.record, first.making),
+        true => encode(disk, &path, &first.record, first.making),
         false => disk.read(&first_path),
     };
     whole.ok().zip(disk.read(&path).ok()).is_some_and(|(whole, file)| {
@@ -292,13 +290,11 @@ fn is_second_unfinished(disk: &dyn Disk, paths: &Paths, first: &Intact) -> bool 
 }
 
 /// The bytes for the file at `path`, which must exist.
-fn encode(disk: &dyn Disk, paths: &Paths, path: &Path, record: &FloorRecord, making: Making) -> io::Result<Bytes> {
+fn encode(disk: &dyn Disk, path: &Path, record: &FloorRecord, making: Making) -> io::Result<Bytes> {
     let body = postcard::to_extend(&making.origin(disk, path)?, record.to_bytes()?);
-    // A count that cannot be read now must not make this floor look old later.
-    let body = match (upgrades::count(disk, paths).unwrap_or(u64::MAX), record.complete_since) {
-        (0, None) => body,
-        (upgrades, None) => body.and_then(|body| postcard::to_extend(&upgrades, body)),
-        (upgrades, Some(date)) => body.and_then(|body| postcard::to_extend(&(upgrades, date), body)),
+    let body = match record.complete_since {
+        None => body,
+        Some(date) => body.and_then(|body| postcard::to_extend(&(0_u64, date), body)),
     };
     Ok(sealed::seal(&body.map_err(io::Error::other)?))
 }
@@ -307,18 +303,16 @@ struct Body {
     record: FloorRecord,
     /// `None` if an earlier release wrote the file.
     origin: Option<Origin>,
-    upgrades: u64,
 }
 
 fn decode(body: &[u8]) -> Option<Body> {
     let (mut record, rest) = FloorRecord::take_from(body)?;
     if rest.is_empty() {
-        return Some(Body { record, origin: None, upgrades: 0 });
+        return Some(Body { record, origin: None });
     }
     let (origin, rest) = postcard::take_from_bytes(rest).ok()?;
-    let (upgrades, rest) = if rest.is_empty() { (0, rest) } else { postcard::take_from_bytes(rest).ok()? };
-    record.complete_since = postcard::from_bytes(rest).ok();
-    Some(Body { record, origin: Some(origin), upgrades })
+    record.complete_since = postcard::from_bytes::<(u64, _)>(rest).ok().map(|(_, date)| date);
+    Some(Body { record, origin: Some(origin) })
 }
 
 fn read_body(disk: &dyn Disk, path: &Path) -> Option<Body> {
@@ -357,18 +351,11 @@ impl FloorRecord {
     ) -> io::Result<()> {
         let copies = paths.floor_copies();
         let temps = copies.each_ref().map(|path| temp_path(path));
-        if making == Making::Image {
-            upgrades::forget(disk, paths)?;
-        } else {
-            let first = || copies.iter().find_map(|path| read_body(disk, path));
-            // The count only guards against a restore, so its failure must not hold up a release.
-            let _ = upgrades::note(disk, paths, || first().is_some_and(|body| body.origin.is_none()));
-        }
         // Both are written before either is moved, so a full disk fails before anything changes. Each is a new file,
         // so that a backup which is written over it in place names another inode.
         let written = temps.iter().try_for_each(|temp| {
             disk.write(temp, Bytes::new(), Access::Public)?;
-            disk.append(temp, encode(disk, paths, temp, self, making)?)
+            disk.append(temp, encode(disk, temp, self, making)?)
         });
         let move_in = |path: &PathBuf| {
             if is_worth_marking(disk, path) {

@@ -19,7 +19,7 @@ pub(crate) struct FloorRecord {
     /// For classes with no mark: [`Floor::minimums`]. They follow the rest, and format 1 has none.
     #[serde(skip)]
     minimums: BTreeMap<ClassName, Mark>,
-    /// [`Floor::complete_since`]. It ends the file, where earlier releases read past it.
+    /// [`Floor::complete_since`]. It ends the file.
     #[serde(skip)]
     pub complete_since: Option<Timestamp>,
 }

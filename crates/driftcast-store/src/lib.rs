@@ -59,7 +59,6 @@ pub mod sealed;
 mod settle;
 mod store;
 mod summed;
-mod upgrades;
 mod vacancy;
 
 pub use backups::blind_spot;

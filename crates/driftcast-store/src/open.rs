@@ -14,12 +14,12 @@ use crate::disk::{Access, Disk, Entry, Lock, Wait, if_present};
 use crate::error::{StoreError, cannot};
 use crate::floor::FloorRecord;
 use crate::meter::Meter;
+use crate::none_yet;
 use crate::paths::Paths;
 use crate::patience::Patience;
 use crate::sealed::{self, Sealed};
 use crate::store::{State, Store, is_out_of_room};
 use crate::vacancy::{is_vacant, note_storage};
-use crate::{none_yet, upgrades};
 
 /// What [`Store::enrol`] found.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -102,8 +102,7 @@ impl Store {
             }
             crate::draw::forget(disk, paths).map_err(cannot("remove the draw of", &paths.data))?;
         }
-        let saved = floor.save(disk, paths, making).and_then(|()| upgrades::unshare(disk, paths));
-        saved.map_err(cannot("write the floor in", &paths.floor))
+        floor.save(disk, paths, making).map_err(cannot("write the floor in", &paths.floor))
     }
 
     /// Locks and recovers a store, making it if there is none. When this returns, `active/` holds
@@ -348,8 +347,8 @@ pub(crate) fn lock_late(
     Ok(())
 }
 
-/// Anyone who may read a directory can lock it, so a private file in it decides. The directory's own lock is for
-/// earlier releases, and decides where that file is missing, as it may be on a full or read-only disk.
+/// Anyone who may read a directory can lock it, so a private file in it decides. The directory's own lock
+/// decides where that file is missing, as it may be on a full or read-only disk.
 fn lock_dir(disk: &dyn Disk, dir: &Path) -> Result<Lock, StoreError> {
     let public = match disk.lock(dir, Wait::No) {
         Err(error) if error.kind() == ErrorKind::NotFound => {

@@ -1,5 +1,5 @@
 """A truck's data and floor are on a real file system, or on an overlay of one. It is mounted again under other device numbers, loses power,
-has its files given to another owner, and goes back to the last release and forward again. Then it is restored from older backups.
+and has its files given to another owner, all after an upgrade from 0.2.0. Then it is restored from older backups.
 Right: it keeps its bundle through all but the restores, and after each of those it waits until it is adopted.
 Usage: SCRIPT DRIFTCAST [MKFS...], such as "mkfs.xfs -q".  Exit 0: right; 1: fault; 2: could not test."""
 
@@ -7,9 +7,9 @@ import os
 import subprocess
 import sys
 
-from rigs.disks import BIN, active, done, fleet, mounts, must, private_mounts, publish, run, sh, shown
+from rigs.disks import active, done, fleet, mounts, must, private_mounts, publish, run, sh, shown
 
-EARLIER = os.environ["DRIFTCAST_3F2BD40"]
+EARLIER = os.environ["DRIFTCAST_8E85C00"]
 # Inodes of 128 bytes have no time of birth.
 KINDS = [arg for arg in sys.argv[2:] if arg != "--control"] or ["mkfs.ext4 -q", "mkfs.ext4 -q -I 128"]
 RESTORES = [
@@ -49,18 +49,16 @@ def story(mkfs, overlay):
     boot(None)
     # The device is enrolled before there is an overlay, so its floor lies in the lower layer.
     home = "lower" if overlay and "=lower" in overlay else "at"
-    must(f"device init {home}/lib/t --trust trust.json")
-    must(f"device import {home}/lib/t p0")
+    sh(f"{EARLIER} device init {home}/lib/t --trust trust.json && {EARLIER} device import {home}/lib/t p0")
     boot(overlay)
     keeps(b"allow 0", f"{name} the first boot")
     sh("chown -R 1:1 at/lib && chown -R 0:0 at/lib")
     keeps(b"allow 0", f"{name} a change of owner")
-    for number, program in enumerate([BIN, BIN, EARLIER, BIN], 1):
-        sh(f"{program} device import at/lib/t p{number}")
+    for number in range(1, 5):
+        must(f"device import at/lib/t p{number}")
         if number == 1:
             sh("tar cf backup.tar -C at lib && cp -a at/lib backup")
         boot(overlay, cuts_power=True)
-        sh(f"{EARLIER} device import at/lib/t p{number}")
         keeps(b"allow %d" % number, f"{name} power cut {number}")
     # The next boot's loop device has another number while this one is taken.
     spare = subprocess.run("losetup -f --show trust.json".split(), capture_output=True, text=True).stdout.strip()
