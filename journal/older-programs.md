@@ -43,11 +43,13 @@ The notes did not get shorter, since their old reader must stay. But it is now a
 - **An attestation is still stored behind the machine's name.** A plain field looked like the obvious gain. But 0.2.0 drops the keys that it does not know
   whenever it writes the catalog, so it would strip every proof while it shares a bucket. The same goes for the layouts of a proposal and a class's history.
 - **The audit still knows lines without attestations in the middle of a log.** Logs that 3f2bd40 and 0.2.0 wrote in turn exist, and must pass.
-- **The lock on a store's directory** also decides on a full disk, where the private lock file cannot be made.
-- **The issuer still signs a plain release on a schedule's date.** That began as a service to 3f2bd40. It also reaches a truck that has no clock to go by.
+- **The lock on a store's directory** also decides on a full disk, where the private lock file cannot be made. Commands still ask the daemon's socket too,
+  since a daemon that may not open that file has locked only the directory.
+- **The issuer still signs a plain release on a schedule's date.** That began as a service to 3f2bd40. But it also ends the rollout, and without it a later
+  halt or `revoke` would take the fleet back to the general bundle.
 
-Two comments blamed old programs for cases that today's program has too: a `current` class with a note, and a stale copy of a waiting revocation of keys.
-Deleting by comment would have lost both checks.
+Three more comments blamed old programs for cases that today's program has too: a `current` class with a note, a stale copy of a waiting revocation of keys,
+and a gateway that lists no retirement. Deleting by comment would have lost those checks.
 
 ## Scripts
 
@@ -56,5 +58,6 @@ These tested only a downgrade, or a program before 0.2.0 that runs beside this o
 `earlier_programs_root_is_signed_without_panel`, `init_ignores_lock_of_earlier_daemon`, `floorless_pilot_behind_earlier_gateway_has_no_bundle`,
 `group_breaks_import_after_downgrade`, `rollout_overlooks_a_quiet_earlier_issuer` and `linked_floor_is_replaced_by_earlier_release`.
 
-The other stories of a mixed fleet now use 0.2.0. Several used to accept a refusal or a warning, and now require delivery.
+The new `machines_of_a_bucket_are_upgraded_in_turn` plays the upgrade itself. The other stories of a mixed fleet now use 0.2.0, and the checker of promises excuses that release nothing.
+ Several used to accept a refusal or a warning, and now require delivery.
 Where an old device must first get a bundle over a wire, an issuer's daemon of 0.2.0 serves it, since that talks to both sides of the upgrade.

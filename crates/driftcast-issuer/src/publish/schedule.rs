@@ -1,5 +1,5 @@
-//! Signing a scheduled bundle as a plain release once its date has come, for the devices that do not know of schedules.
-//! Nobody is watching then, so any doubt about the class holds it back.
+//! Signing a scheduled bundle as a plain release once its date has come. That ends the rollout, so that no halt or
+//! revocation of keys goes back to the general bundle. Nobody is watching then, so any doubt about the class holds it back.
 
 use driftcast_format::statement::{Audience, Release, RolloutTerms};
 use driftcast_format::{ClassName, Timestamp};

@@ -260,7 +260,7 @@ pub fn is_listening(data: &Path) -> bool {
     matches!(connect(data, PUBLIC_SOCKET, Duration::from_millis(100)), Ok(Some(_)))
 }
 
-/// The store's lock alone cannot tell an earlier release's daemon from any reader who has locked the directory.
+/// The store's lock alone misses a daemon that may not open the private lock file, and so has locked only the directory.
 pub fn refuse_daemon(data: &Path) -> Result<()> {
     ensure!(!is_listening(data), "{} is in use by another driftcast daemon; stop that one first", data.display());
     Ok(())

@@ -46,9 +46,6 @@ pub fn report(place: &Place) -> Result<Report> {
             let is_outdated = on_disk.state == ClassState::Current && newest_version > on_disk.version;
             let state = if is_outdated { ClassState::Fetching } else { on_disk.state };
             *claimed = ClassStatus { state, newest_version, missing_urgent_version, ..on_disk };
-        } else if claimed.version.is_some() {
-            // A daemon of an earlier release does not say which revocation it lacks.
-            claimed.missing_urgent_version = claimed.missing_urgent_version.or(on_disk.missing_urgent_version);
         }
     }
     Ok(live)

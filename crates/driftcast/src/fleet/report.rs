@@ -257,7 +257,7 @@ fn inferred_guests(source: &Coverage, release: &ReleaseCoverage, heirs_from: Ver
     Counts { current, unknown: takers.saturating_sub(current), ..Counts::default() }
 }
 
-/// A source that lists nothing of a retired class may well know of its end, since an earlier program lists no retirement.
+/// A source that lists nothing of a retired class may well know of its end, since it keeps only so many retirements.
 fn has_not_heard(source: &Coverage, release: &ReleaseCoverage) -> bool {
     let of_class = source.releases.iter().filter(|it| it.class == release.class);
     of_class.map(|it| it.version).max().map_or(!release.retires, |newest| newest < release.version)

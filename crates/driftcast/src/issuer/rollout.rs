@@ -100,9 +100,7 @@ pub(super) fn describe(rollout @ RolloutReport { version, sha256, bundle_bytes, 
 pub(super) fn describe_standing(rollout: &RolloutReport, is_first: bool) -> String {
     let is_due = rollout.not_before_unix_ms.is_some_and(|time| time <= now().unix_ms());
     let others = match (is_due && rollout.stage.is_everyone(), is_first) {
-        (true, _) => {
-            "; that date has come, and devices of an earlier Driftcast wait for `issuer run` or `issuer promote`"
-        }
+        (true, _) => "; that date has come, and the rollout stands until `issuer run` or `issuer promote` ends it",
         (false, true) => "; other devices have no bundle",
         (false, false) => "",
     };

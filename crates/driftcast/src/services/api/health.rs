@@ -61,7 +61,7 @@ impl Overview {
             ClassState::Rejected => Some(format!("the newest version is rejected: {note}")),
             _ if class.version.is_none() => Some("no bundle is active".into()),
             ClassState::Disputed => Some(format!("it is disputed: {note}")),
-            // A daemon of an earlier release gives its doubt about a thief's bundle in this way.
+            // Where the issuer has named no other bundle, only the note gives the doubt about a thief's.
             ClassState::Current if class.note.is_some() => class.note.clone(),
             _ => self.why_outdated(class).or_else(|| {
                 class.confirmed_age_s.is_none().then(|| "its age is unknown, since a clock is wrong".into())
