@@ -25,7 +25,7 @@ pub struct Advert {
     /// Classes in which the sender would take an older release than its newest.
     pub lacking: Vec<Lacking>,
     /// How many neighbours the sender hears, which need not hear each other. It follows the other fields, or is left
-    /// out if it is 0, as earlier releases always leave it out.
+    /// out if it is 0.
     #[serde(skip)]
     pub crowd: u8,
     /// Only a device without its floor has this. It follows `crowd`, which is then never left out.
@@ -150,7 +150,7 @@ pub struct Request {
     /// For neighbours that have only part of the payload, and must pick among the symbols that they have.
     pub map: LeafMap,
     /// On a shared link: whether senders that cannot hear each other collide at the asker. It follows the other fields,
-    /// or is left out if it is false, as earlier releases always leave it out.
+    /// or is left out if it is false.
     #[serde(skip)]
     pub is_jammed: bool,
 }
@@ -195,7 +195,7 @@ pub struct Synopsis {
     pub urgent_digest: [u8; 4],
     /// The highest of those versions, or the start of that root's epoch if that is higher.
     pub newest_urgent: Version,
-    /// It follows the other fields, or is left out if it has its default, as earlier releases always leave it out.
+    /// It follows the other fields, or is left out if it has its default.
     #[serde(skip)]
     pub search: Search,
 }

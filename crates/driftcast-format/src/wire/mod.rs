@@ -285,7 +285,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_jam_follows_the_fields_that_earlier_releases_read() {
+    fn a_jam_follows_a_requests_other_fields() {
         let (plain, mut frame) = (Request { needs: vec![3], ..Request::default() }, Vec::new());
         let jammed = Request { is_jammed: true, ..plain.clone() };
         jammed.write(&mut frame);
