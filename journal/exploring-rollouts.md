@@ -15,7 +15,7 @@ changed the seeds that tests name.
 | The audit took a cancelled schedule for the bundle that everyone ran | fleet 203 | Fixed, in the referee too |
 | A routine release passed for a copy's revocation that had the same version | a history; it needs no rollout | Fixed |
 | A device reports a lower version for the same bytes, when its floor's card comes back after a rollout and two overrulings | history 60031 | [Fixed](bugs/old-floor-rose-to-the-first-version.md) |
-| An issuer signs again what it knows to be superseded | the steps below; they have no rollout | **Open,** and not analysed |
+| An issuer signs again what it knows to be superseded | the steps below; they have no rollout | [The oracle's mistake](bugs/oracle-blamed-a-repeat-for-a-later-release.md) |
 | A truck ends an epoch behind | fleet 20052, also without `--rollouts` | **Open.** The code before rollouts fails too. Cut down, it is a `distractor` and a rotation on a radio of 4 kbit/s with 30% loss |
 | A promoted bundle beats a routine halt, if the conflict has a third side from a restored bucket | a random walk of the model | **Open** |
 | A routine release replaces an unreviewed revocation, after nine steps with both machines cut off | a random walk; it needs no rollout | **Open,** and not analysed |

@@ -205,6 +205,19 @@ fn a_winner_that_is_signed_again_unaware_of_its_successor_does_not_displace_that
 }
 
 #[test]
+fn a_revocation_of_keys_undoes_nothing_that_a_machine_without_the_bucket_signs_later_with_an_old_key() {
+    let [routine, urgent] =
+        [(0, false), (1, true)].map(|(site, urgent)| Publish { site, class: 0, urgent, again: false });
+    let heard = [MEET, Meet(Who::Site(1), TRUCK), Revoke { site: 1, overrule: false }, MEET, PUBLISH];
+    for error_ms in [0, 1_555_200_000_000] {
+        let apart = [Share, SetClock { of: ISSUER, error_ms }, Connect { site: 0, reach: Reach::Out }, urgent, routine];
+        for carried in [&[][..], &[MEET]] {
+            holds(&[&apart[..], &heard, carried].concat());
+        }
+    }
+}
+
+#[test]
 fn no_conflict_outlasts_its_remedy() {
     // These were found in histories without cards.
     let steps = |seed| draw(seed).into_iter().filter(|step| !matches!(step, SwapCard(_))).collect::<Vec<_>>();

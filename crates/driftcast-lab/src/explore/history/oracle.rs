@@ -149,8 +149,15 @@ impl Oracle {
         known.iter().any(|later| self.publications[*later].outranks.contains(&place))
     }
 
-    /// Checks a release that an issuer sends while it has these publications in its records.
+    /// Checks a release that an issuer sends while it has these publications in its records. One that was sound when it
+    /// was first sent stays so beside a successor whose key was revoked before it, since that may be a thief's.
     pub fn check_sent(&self, release: &Release, known: &Known) -> Result<()> {
+        let is_void = |place: &usize| {
+            let epoch = self.publications[*place].release.version.epoch();
+            self.signed.contains(release)
+                && self.revocations.iter().any(|revoked| epoch < *revoked && *revoked <= release.version.epoch())
+        };
+        let known = &known.iter().copied().filter(|place| !is_void(place)).collect();
         let place = self.identify(release).filter(|_| release.lineage.restates.is_some());
         require(!place.is_some_and(|place| self.is_superseded(place, known)), "undone", || {
             format!("{} {} signs again what its issuer knows to be superseded", release.class, release.version)
