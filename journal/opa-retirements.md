@@ -87,6 +87,24 @@ A model that wrote none of the above tried both cases, and compared the ported s
 - **The manual's way to gain roots failed for signed bundles.** A signed empty bundle without roots claims all data for as long as OPA asks for it, so OPA refused the new class
   at two starts of three. The manual now has the new class replace the old one in OPA's config.
 
+## Asking OPA what it has
+
+The second case above was claimed too widely, and both readings missed why: they took OPA's requests as the only evidence, but what OPA *refuses* is evidence too.
+`retired_class_wipes_a_restarted_opa` showed the loss with OPA's default settings.
+
+| Option | Result with OPA 1.17 |
+|---|---|
+| Ask `GET /v1/data/system/bundles`, at an address that the operator gives | It tells every case apart, but only where it is configured. Without it, a persisting OPA keeps retired permits behind an alarm, which `second_persisting_opa_keeps_retired_data` forbids. Not built. |
+| A delta bundle that sets a value and removes it again | Every OPA refused it with `storage_not_found_error`, so it told nothing. We had guessed that a patch sees its own writes. |
+| **A delta bundle that sets one marker under a root of its own** | Chosen. An OPA with no bundle of that name takes it, and the plain empty bundle then removes the marker. One with `persist: true` refuses every delta, and by OPA's source so does one whose bundle has other roots. After three refusals it gets the claim on all data, as before. |
+| A whole bundle whose rule collides with the old data | It needs the old bundle's keys, which is the sweep that was removed. Not built. |
+
+The probe costs an OPA that starts empty one more request, and a persisting one three refusals in its log, which took under 2 s.
+
+**What is left.** A persisting OPA refuses the probe whether its disk has the old bundle or the empty one. So it still loses data that it was given between its start and its first request,
+for as long as the retired class stays in its config (`retired_class_wipes_a_restarted_persisting_opa`). Only the first option ends that. Four empty OPAs that all ask before any of them has
+shown the probe look like one that refuses it.
+
 ## Cost
 
 - A class cannot gain or lose roots. That takes a new class, and a restart of OPA.

@@ -14,3 +14,4 @@ Script: `stale_writer_takes_the_head_back_over_a_deleted_statement`.
 - **Cost.** Until a writer has that revocation or a later one, the class gets no other release from the mirror, and no file is removed.
 - **What is left.** An entry with no signed witness looks just like a damaged head, and is dropped. That is a delegate's revocation that the issuer has not heard of,
   or the newest release of all, if it is over 1,200 bytes and no heartbeat has followed it. A lost routine release is still dropped.
+  [A later fix](stale-writer-drops-a-delegates-revocation.md) ended all three, and removed the witness.

@@ -1,4 +1,4 @@
-"""An issuer and a gateway of c853730 write one folder. The gateway's disk stalls for 30 s while it holds the folder's lock and
+"""An issuer and a gateway of 0.2.0 write one folder. The gateway's disk stalls for 30 s while it holds the folder's lock and
 writes the head. It has lost its wire, and a revocation is published meanwhile. Right: the head never goes back, so a truck that
 reads it just after the stall gets the revocation. With --control the stall lasts 10 s.
 Usage: stalled_earlier_writer_takes_the_head_back.py DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""
@@ -11,8 +11,8 @@ from rigs.mirrors import LINK
 from rigs.web import web
 from rigs.wires import CONTROL, DIR, device, done, fleet, has, issuer, need, procs, publish, read, stop, until
 
-earlier, stall_s = os.environ.get("DRIFTCAST_C853730"), 10 if CONTROL else 30
-need(earlier, "set DRIFTCAST_C853730")
+earlier, stall_s = os.environ.get("DRIFTCAST_8E85C00"), 10 if CONTROL else 30
+need(earlier, "set DRIFTCAST_8E85C00")
 fleet()
 publish("rev", b"allow all")
 daemon = issuer("udp://127.0.0.1:7001")

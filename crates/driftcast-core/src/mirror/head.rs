@@ -170,6 +170,11 @@ impl StatementFile {
         format!("{STATEMENTS}/{}-{}", hex::encode(self.mark), self.version.0)
     }
 
+    /// Whether the file at `path` is named for the same statement, whatever version its name gives.
+    pub fn has_mark_of(&self, path: &str) -> bool {
+        path.starts_with(&format!("{STATEMENTS}/{}-", hex::encode(self.mark)))
+    }
+
     /// The statement in `bytes`, if it is the one that is named.
     pub fn open(&self, bytes: &[u8]) -> Option<Statement> {
         Statement::from_bytes(bytes).ok().filter(|statement| Self::of(statement) == *self)

@@ -23,6 +23,8 @@ const ABANDONED: Duration = Duration::from_secs(900);
 const DRAFT_PREFIX: &str = ".driftcast-head-";
 /// The lock is held for one small write, so a writer that keeps it this long is paused or stalled.
 const LOCK_PATIENCE: Duration = Duration::from_secs(20);
+const FILE_MODE: u32 = 0o644;
+const FOLDER_MODE: u32 = 0o755;
 
 pub struct Directory {
     root: PathBuf,
@@ -78,14 +80,11 @@ impl Directory {
     /// Each writer makes its draft, removes all others, and only then compares the head. So of two that race without the
     /// lock, the earlier loses its draft or the later sees its head.
     fn replace_head(&mut self, new: &[u8]) -> Result<bool> {
-        let mut builder = tempfile::Builder::new();
-        let mut draft =
-            builder.prefix(DRAFT_PREFIX).permissions(Permissions::from_mode(0o644)).tempfile_in(&self.root)?;
-        // A paused writer of an earlier release has its draft under the name of any temporary file.
-        let rivals = if self.locked_out_at.is_some() { TEMP_PREFIX } else { DRAFT_PREFIX };
+        let mut draft = tempfile::Builder::new().prefix(DRAFT_PREFIX).tempfile_in(&self.root)?;
+        open_to_all(draft.as_file(), FILE_MODE);
         for entry in fs::read_dir(&self.root)? {
             let entry = entry?;
-            if entry.file_name().to_string_lossy().starts_with(rivals) && entry.path() != draft.path() {
+            if entry.file_name().to_string_lossy().starts_with(DRAFT_PREFIX) && entry.path() != draft.path() {
                 if_present(fs::remove_file(entry.path()))?;
             }
         }
@@ -102,6 +101,23 @@ impl Directory {
         RealDisk.sync_dir(&self.root)?;
         Ok(is_placed)
     }
+}
+
+/// Makes a folder, and those above it that are missing. One that exists keeps its mode.
+fn make_folder(path: &Path) -> Result<()> {
+    if !path.is_dir() {
+        make_folder(parent(path))?;
+        let made = RealDisk.create_dir_all(path, Access::Public).and_then(|()| File::open(path));
+        let folder = made.with_context(|| format!("cannot make {}", path.display()))?;
+        // The bit that gives new files the folder's group must stay.
+        open_to_all(&folder, folder.metadata()?.permissions().mode() | FOLDER_MODE);
+    }
+    Ok(())
+}
+
+/// The web server has another user, whom the daemon's umask must not keep out. FAT has no modes, and refuses this.
+fn open_to_all(file: &File, mode: u32) {
+    _ = file.set_permissions(Permissions::from_mode(mode));
 }
 
 /// A path without symbolic links, although its last parts may not exist yet.
@@ -132,7 +148,7 @@ impl Site for Directory {
     }
 
     fn swap_head(&mut self, new: Bytes) -> Result<bool> {
-        RealDisk.create_dir_all(&self.root, Access::Public)?;
+        make_folder(&self.root)?;
         let folder = File::open(&self.root)?;
         Ok(self.take_turn(&folder)?
             && self.replace_head(&new).with_context(|| format!("cannot write {}", self.root.join(HEAD).display()))?)
@@ -146,11 +162,8 @@ impl Site for Directory {
 
     fn put(&mut self, path: &str, bytes: Bytes) -> Result<()> {
         let path = self.root.join(path);
-        if !parent(&path).is_dir() {
-            let made = RealDisk.create_dir_all(parent(&path), Access::Public);
-            made.with_context(|| format!("cannot make {}", parent(&path).display()))?;
-        }
-        files::write(&path, bytes.into())
+        make_folder(parent(&path))?;
+        files::write_with(&path, |file| file.write_all(&bytes).map(|()| open_to_all(file, FILE_MODE))).map(drop)
     }
 
     fn keep_reserve(&mut self) {

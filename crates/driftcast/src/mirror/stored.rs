@@ -3,11 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail};
-use driftcast_core::Version;
 use driftcast_core::mirror::{Entry, Head, Heartbeats, MAX_FILE_BYTES, StatementFile};
-use driftcast_core::statement::{Heartbeat, Listing, Release, Statement, Trust};
+use driftcast_core::statement::{Heartbeat, Release, Statement, Trust};
+use driftcast_core::{Timestamp, Version};
 
 use super::site::Site;
+
+/// How far a signer's clock may be ahead of this machine's, for an entry whose statement is lost to be believed.
+const MOST_AHEAD_S: u64 = 300;
 
 pub struct Stored {
     /// The node's roots, and any later ones that another writer has left.
@@ -21,8 +24,6 @@ pub struct Stored {
 /// An entry that counts although its statement was not read.
 pub struct Unread {
     pub entry: Entry,
-    /// The least version that may take its place.
-    least: Version,
     pub cause: String,
 }
 
@@ -53,47 +54,42 @@ impl Stored {
                 Ok(Some(Ok(release))) => stored.releases.push(release),
                 Ok(Some(Err(_))) => drop(files.remove(&entry.file().path())),
                 Ok(None) => stored.lost.push(*entry),
-                Err(error) => {
-                    stored.unread.push(Unread { entry: *entry, least: entry.version, cause: format!("{error:#}") })
-                }
+                Err(error) => stored.unread.push(Unread { entry: *entry, cause: format!("{error:#}") }),
             }
         }
         Ok(stored)
     }
 
-    /// Makes each lost entry count for its revocation, if something signed bears it out. A head is unsigned, so its word
-    /// alone could stop a class for good. `offered` gives the names under which delegated classes are listed.
-    pub fn keep_lost_revocations(&mut self, heartbeats: &Heartbeats, offered: &[Release]) {
+    /// Makes each lost entry count, unless it cannot be true. A head is unsigned, so its word alone must not stop a class
+    /// for good.
+    pub fn keep_lost(&mut self, heartbeats: &Heartbeats, files: &BTreeSet<String>, now: Timestamp) {
         let heartbeat = heartbeats.of_issuer(&self.trust);
-        let known = || offered.iter().chain(&self.releases);
-        for entry in self.lost.drain(..).filter(|entry| entry.urgent() != Version::NONE) {
+        let latest = heartbeat.iter().map(|it| it.time.0).fold(now.0, u64::max) + MOST_AHEAD_S;
+        for entry in self.lost.drain(..) {
             // A heartbeat's counter can stand still while its listings do.
             let is_later =
                 |it: &&Heartbeat| it.counter.max(Version::new(it.counter.epoch(), it.time.0)) >= entry.version;
-            let is_borne_out = match heartbeat.as_ref().filter(is_later) {
-                Some(heartbeat) => {
-                    let delegated = || heartbeat.least_listing(&known().find(|it| it.class.id() == entry.class)?.class);
-                    // An earlier issuer lists no urgent versions.
-                    let includes = |it: &Listing| it.urgent >= entry.urgent() || it.version == entry.version;
-                    heartbeat.listing(entry.class).or_else(delegated).is_some_and(includes)
-                }
-                // Its version is past, so the next heartbeat settles it, and any new revocation takes its place.
-                None => known().any(|it| it.version >= entry.version),
-            };
-            if is_borne_out {
-                let path = entry.file().path();
-                let cause = format!("it has lost {path}, which has a revocation that this machine lacks");
-                self.unread.push(Unread { entry, least: entry.urgent(), cause });
+            let listing = heartbeat.as_ref().filter(is_later).and_then(|it| it.listing(entry.class));
+            let is_denied = listing.is_some_and(|it| it.version < entry.version || it.urgent < entry.urgent());
+            let is_ahead = entry.version.counter() > latest || entry.version.epoch() > self.trust.epoch();
+            // Only the version is damaged if the mirror has the same statement under another name.
+            let is_misnamed = files.iter().any(|path| entry.file().has_mark_of(path));
+            if !(is_denied || is_ahead || is_misnamed) {
+                let what = if entry.urgent() == entry.version { "revocation" } else { "release" };
+                let cause = format!("it has lost {}, which has a {what} that this machine lacks", entry.file().path());
+                self.unread.push(Unread { entry, cause });
             }
         }
     }
 
-    /// The unread entries that none of `releases` is sure to include. Their classes must stay as they are.
+    /// The unread entries that none of `releases` follows, or outranks with a later revocation. Their classes must stay as they are.
     pub fn unsurpassed(&self, releases: &[Release]) -> impl Iterator<Item = &Unread> {
-        let includes = |release: &Release, Unread { entry, least, .. }: &Unread| {
-            release.class.id() == entry.class && release.version >= *least && release.urgent >= entry.urgent()
+        let follows = |release: &Release, entry: &Entry| {
+            let is_as_urgent = release.urgent >= entry.urgent() || release.decision().epoch() > entry.version.epoch();
+            release.class.id() == entry.class
+                && ((release.version >= entry.version && is_as_urgent) || release.urgent > entry.urgent())
         };
-        self.unread.iter().filter(move |unread| !releases.iter().any(|release| includes(release, unread)))
+        self.unread.iter().filter(move |unread| !releases.iter().any(|release| follows(release, &unread.entry)))
     }
 }
 
@@ -106,8 +102,9 @@ fn longest_chain(site: &mut dyn Site, own: &Trust, head: &Head) -> Result<Trust>
     let mut trust = own.clone();
     for (epoch, file) in (2..).zip(head.roots_after(1)) {
         let Some(held) = trust.roots().get(epoch - 1).map(StatementFile::of) else {
+            let lost = || format!("it has lost {}, which has keys that this machine lacks", file.path());
             // A root that does not follow is left out, with all that it signed.
-            _ = read(site, file)?.map(|root| trust.extend(root));
+            _ = trust.extend(read(site, file)?.with_context(lost)?);
             continue;
         };
         // The node has a root of this epoch, so the head does not go back if the other cannot be read.

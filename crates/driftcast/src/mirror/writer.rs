@@ -5,7 +5,6 @@ use std::sync::mpsc::RecvTimeoutError;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use driftcast_core::Now;
 use driftcast_core::mirror::{
     self, BlockFile, HEARTBEATS, Head, Heartbeats, MAX_FILE_BYTES, Offer, StatementFile, merge_heartbeats,
     merge_releases,
@@ -13,6 +12,7 @@ use driftcast_core::mirror::{
 use driftcast_core::node::Node;
 use driftcast_core::payload::{MAX_LINEAR_BYTES, PayloadSpec};
 use driftcast_core::statement::{Release, Statement, Trust};
+use driftcast_core::{Now, Timestamp};
 use tracing::{info, warn};
 
 use super::leftovers::Leftovers;
@@ -144,7 +144,7 @@ impl Writer {
         let old_heartbeats = old_heartbeats.and_then(|bytes| Heartbeats::from_bytes(&bytes).ok());
         let known = offer.heartbeats.iter().chain(old_heartbeats.iter().flat_map(|old| &old.0));
         let heartbeats = merge_heartbeats(&stored.trust, known.cloned());
-        stored.keep_lost_revocations(&heartbeats, &offer.releases);
+        stored.keep_lost(&heartbeats, &files, Timestamp::from_unix_ms(self.handle.with_node(|_, now| now.wall_ms)?));
         let trust = &stored.trust;
 
         let will_give = |spec: &PayloadSpec| offer.payloads.contains_key(&spec.id) || has(&files, spec);

@@ -93,7 +93,7 @@ impl Bundles {
             }
             if active.sha256.is_none() {
                 let empty = self.opa.offer_empty(&class, &request, &active);
-                return Ok(tagged(StatusCode::OK, &empty.tag(), Body::whole(empty.bundle()?)));
+                return Ok(tagged(StatusCode::OK, &empty.tag(), Body::whole(empty.bundle(&class)?)));
             }
             let error = match self.open(&active, client).await {
                 Ok(body) => {

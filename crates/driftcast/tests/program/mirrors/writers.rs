@@ -72,17 +72,18 @@ fn a_damaged_or_emptied_mirror_is_made_again_beside_a_stray_file() {
     rig.truck("truck", &[&rig.web.link()]).device.wait_for("list", &list(1_000, 0));
 }
 
+fn carry(fleet: &Fleet, to: &crate::support::Device) {
+    succeeds(fleet.issuer("export").arg(fleet.path("parcel")));
+    succeeds(to.command("import").arg(fleet.path("parcel")));
+}
+
 #[test]
 fn a_writer_that_lacks_a_deleted_revocation_keeps_its_entry_until_it_has_one() {
     for (is_in_head, has_heartbeat) in [(true, false), (false, true), (false, false)] {
         let fleet = Fleet::new();
         let (dir, gateway) = (fleet.path("mirror"), fleet.device("gateway"));
-        let carry = |to: &crate::support::Device| {
-            succeeds(fleet.issuer("export").arg(fleet.path("parcel")));
-            succeeds(to.command("import").arg(fleet.path("parcel")));
-        };
         fleet.publish("list", b"allow 17");
-        carry(&gateway);
+        carry(&fleet, &gateway);
         let version = fleet.publish_with("list", b"deny 17", &["--urgent"]);
         // The head has a copy of the highest release.
         let (mut highest, mut seeds) = (version, 0..);
@@ -109,7 +110,7 @@ fn a_writer_that_lacks_a_deleted_revocation_keeps_its_entry_until_it_has_one() {
         }
         assert!(entries().contains(&entry));
         let next = fleet.publish_with("list", b"deny 17, 18", &["--urgent"]);
-        carry(&gateway.device);
+        carry(&fleet, &gateway.device);
         wait_for_release(&dir, next);
         gateway.wait_until_well();
     }
@@ -129,6 +130,54 @@ fn an_entry_that_nobody_signed_stops_no_class() {
         let _issuer = Process::spawn(fleet.issuer("run").arg("--mirror").arg(&dir), fleet.path("second.log"));
         wait_until("the entry is gone", || !head(&dir).unwrap().releases.contains(&damaged.releases[0]));
         wait_for_release(&dir, routine);
+    }
+}
+
+#[test]
+fn an_entry_that_was_made_up_with_its_name_stops_no_class() {
+    for ahead in [1, 100_000_000] {
+        let Rig { issuer, dir, fleet, .. } = Rig::new();
+        wait_for_release(&dir, fleet.publish_with("list", b"deny 17", &["--urgent"]));
+        issuer.stop();
+        let mut forged = head(&dir).unwrap();
+        fs::remove_file(dir.join(forged.releases[0].file().path())).unwrap();
+        forged.releases[0].version.0 += ahead;
+        fs::write(dir.join("head"), forged.to_bytes()).unwrap();
+        let routine = fleet.publish("list", b"deny 17, 18");
+        let _issuer = Process::spawn(fleet.issuer("run").arg("--mirror").arg(&dir), fleet.path("second.log"));
+        wait_until("the entry is gone", || !head(&dir).unwrap().releases.contains(&forged.releases[0]));
+        wait_for_release(&dir, routine);
+    }
+}
+
+#[test]
+fn a_stale_writer_takes_neither_a_deleted_routine_release_nor_a_deleted_root_out_of_the_head() {
+    for (rotates, problem) in [(false, "a release that this machine lacks"), (true, "keys that this machine lacks")] {
+        let fleet = Fleet::new();
+        let (dir, mut gateway) = (fleet.path("mirror"), fleet.device("gateway"));
+        gateway.trust = fleet.path("first-trust.json");
+        fs::copy(fleet.trust(), &gateway.trust).unwrap();
+        fleet.publish("list", b"allow 17");
+        carry(&fleet, &gateway);
+        rotates.then(|| succeeds(&mut fleet.issuer("rotate")));
+        let version = fleet.publish("list", b"allow 17, 18");
+        // The head has a copy of the highest release.
+        let highest = (0..).map(|seed| fleet.publish("maps", &noise(100, seed))).find(|it| *it > version).unwrap();
+        let issuer = Process::spawn(fleet.issuer("run").arg("--mirror").arg(&dir), fleet.path("issuer.log"));
+        [version, highest].into_iter().for_each(|version| wait_for_release(&dir, version));
+        issuer.stop();
+        let before = head(&dir).unwrap();
+        let entry = *before.releases.iter().max_by_key(|it| (it.version.0 != highest, it.version)).unwrap();
+        let lost = before.roots_after(1).next().unwrap_or(entry.file());
+        fs::remove_file(dir.join(lost.path())).unwrap();
+
+        let gateway = Truck::start(gateway, NO_LINKS, |command| _ = command.arg("--mirror").arg(&dir));
+        gateway.wait_for_problem(problem);
+        let after = head(&dir).unwrap();
+        assert!(after.releases.contains(&entry) && after.epoch() == before.epoch());
+        carry(&fleet, &gateway.device);
+        wait_until("the file is back", || dir.join(lost.path()).exists());
+        gateway.wait_until_well();
     }
 }
 

@@ -459,9 +459,12 @@ fn a_hook_and_opa_are_told_of_a_dropped_class_though_the_floor_is_lost() {
     fs::remove_dir_all(rig.fleet.path("device.floor")).unwrap();
 
     let _daemon = rig.start(&[hook, "--class=maps"]);
-    let reply = ask_as_opa("door");
-    assert_eq!(reply.status(), 200);
-    assert_eq!(reply.headers()["etag"], "\"cleared\"");
+    // These are the requests of an OPA that has the old bundle on its disk, and so refuses the probe.
+    for tag in ["\"probed\"", "\"probed\"", "\"probed\"", "\"cleared\""] {
+        let reply = ask_as_opa("door");
+        assert_eq!(reply.status(), 200);
+        assert_eq!(reply.headers()["etag"], tag);
+    }
     assert_eq!(rig.get("/bundles/door", &[]).status(), 404);
     assert_eq!(ask_as_opa("never-served").status(), 404);
     wait_until("the hook is sound", || rig.metric("driftcast_hook_failing{class=\"crl\"}") == Some(0.0));

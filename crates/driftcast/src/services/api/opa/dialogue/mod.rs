@@ -159,12 +159,15 @@ impl Dialogue {
         if earlier.is_some() && !self.record.is_behind(RETIRED) {
             self.record.holds = earlier;
         }
-        if request.holds(&Empty::ClaimingAll.tag()) {
+        if request.holds(&Empty::ClaimingAll.tag()) || request.holds(&Empty::Probe.tag()) {
             return Empty::Plain;
         }
         let has_rootless = self.record.rootless_tag.as_ref().is_some_and(|tag| request.holds(tag));
         let claiming_all = (has_rootless || self.record.never_had_roots()).then_some(Empty::ClaimingAll);
-        let mut all: Vec<_> = Empty::signed(removed).into_iter().chain(claiming_all).chain([Empty::Plain]).collect();
+        // An OPA that has just started shows no bundle, whether it has loaded the old one from its disk or has data of its own.
+        let probe = (claiming_all.is_some() && request.holds.is_none()).then_some(Empty::Probe);
+        let mut all: Vec<_> =
+            [Empty::signed(removed), probe, claiming_all, Some(Empty::Plain)].into_iter().flatten().collect();
         let empty = all.swap_remove((self.empty_offers / TRIES) as usize % all.len());
         self.empty_offers = self.empty_offers.wrapping_add(1);
         self.offer = Some(Offer { tag: empty.tag(), has_roots: None });

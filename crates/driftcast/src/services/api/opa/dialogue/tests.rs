@@ -110,14 +110,25 @@ fn the_long_polls_of_one_opa_do_not_hide_the_refusals_of_another() {
 }
 
 #[test]
-fn every_opa_gets_the_claim_on_all_data_of_a_class_that_never_had_roots_until_it_refuses() {
+fn an_opa_that_takes_the_probe_never_gets_the_claim_on_all_data() {
+    let mut story = Story::with_loaded(false);
+    story.activate(None, false);
+    for _ in 0..2 * TRIES {
+        assert_eq!([story.ask(""), story.ask("probed"), story.ask(RETIRED)], ["probed", RETIRED, RETIRED]);
+        assert_eq!(story.fault_after(0), None);
+    }
+}
+
+#[test]
+fn every_other_opa_gets_the_claim_on_all_data_of_a_class_that_never_had_roots_until_it_refuses() {
     let mut story = Story::with_loaded(false);
     story.activate(None, false);
     for held in ["one", "", ""] {
+        held.is_empty().then(|| story.refuse(""));
         assert_eq!([story.ask(held), story.ask("cleared"), story.ask(RETIRED)], ["cleared", RETIRED, RETIRED]);
         assert_eq!(story.fault_after(0), None);
     }
-    story.refuse("");
+    (0..2).for_each(|_| story.refuse(""));
     assert_eq!([story.ask(""), story.ask(RETIRED)], [RETIRED; 2]);
     assert_eq!(story.fault_after(0), None);
 }
