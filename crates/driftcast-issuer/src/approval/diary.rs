@@ -28,6 +28,9 @@ pub struct Diary {
 struct Contents {
     /// By the fleet's id and the class's name.
     classes: BTreeMap<String, Class>,
+    /// Whether it was begun in place of one that was lost, so that it knows nothing of a class which it does not list.
+    #[serde(default)]
+    is_late: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -75,13 +78,20 @@ impl Signed {
 }
 
 impl Diary {
-    /// Reads `KEY_FILE.diary`. A key gets one with its first signature.
+    /// Gives a key an empty diary, unless it has one. Call it only for the first share of a new panel.
+    pub fn begin(disk: &dyn Disk, key_file: &Path) -> Result<()> {
+        let path = path_beside(key_file);
+        if files::exists(disk, &path)? { Ok(()) } else { Self { path, contents: Contents::default() }.save(disk) }
+    }
+
+    /// Reads `KEY_FILE.diary`. If that is missing, the approver may have signed anything.
     ///
     /// To change it, hold [`Self::lock`] from here until it is saved.
     pub fn beside(disk: &dyn Disk, key_file: &Path) -> Result<Self> {
         let path = path_beside(key_file);
         let read = || files::read_json(disk, &path, "an approver's diary");
-        let contents = if files::exists(disk, &path)? { read()? } else { Contents::default() };
+        let contents =
+            if files::exists(disk, &path)? { read()? } else { Contents { is_late: true, ..Contents::default() } };
         Ok(Self { path, contents })
     }
 
@@ -111,6 +121,9 @@ impl Diary {
         let name = name_of(proposal);
         let (known, this) =
             (self.contents.classes.get(&name), Signed { version: release.version, sha256: release.sha256 });
+        if known.is_none() && self.contents.is_late && !proposal.is_urgent() {
+            return Err(ApprovalError::NoDiary(self.path.clone()));
+        }
         if let Some(later) = known.map(|it| it.last).filter(|last| !this.is_after(last.version) && *last != this) {
             return Err(ApprovalError::Stale(later.version));
         }

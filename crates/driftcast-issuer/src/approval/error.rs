@@ -48,6 +48,17 @@ pub enum ApprovalError {
         Vec::from_iter(.0.iter().map(Version::to_string)).join(",")
     )]
     SkipsSeveralUrgent(Vec<Version>),
+    #[error(
+        "{} is missing or was begun anew, so this routine proposal could leave out a revocation that you signed. Put that \
+         file back, or ask for the proposal with --urgent",
+        .0.display()
+    )]
+    NoDiary(PathBuf),
+    #[error(
+        "the threshold must be over half of the {0} approvers, or two groups of them could each sign without knowing of \
+         the other's revocation"
+    )]
+    Minority(usize),
     #[error("it has enough approvers, and waits for {}. If they cannot finish, pass --restart", .0.join(", "))]
     Full(Vec<String>),
     #[error(

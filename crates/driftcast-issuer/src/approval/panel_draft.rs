@@ -53,6 +53,9 @@ impl PanelDraft {
     /// A draft to which nobody has added yet.
     pub fn new(panel: Panel, entropy: Entropy<'_>) -> Result<Self> {
         panel.validate()?;
+        if 2 * usize::from(panel.threshold) <= panel.approvers.len() {
+            return Err(ApprovalError::Minority(panel.approvers.len()));
+        }
         Ok(Self { panel, salt: entropy(), rounds: Default::default() })
     }
 

@@ -101,7 +101,8 @@ pub fn mailed(proposal: &ReleaseProposal) -> ReleaseProposal {
 }
 
 pub fn empty_diary() -> Diary {
-    Diary::beside(&FakeDisk::new(0), Path::new("/key")).unwrap()
+    let (disk, key) = (FakeDisk::new(0), Path::new("/key"));
+    Diary::begin(&disk, key).and_then(|()| Diary::beside(&disk, key)).unwrap()
 }
 
 /// A panel's file or a proposal as a forger would leave it, with a right checksum.

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use driftcast_core::statement::{Approver, Holder, Panel, ReleaseKey};
-use driftcast_issuer::approval::{ApprovalError, MAX_PANEL_FILE_BYTES, PanelDraft, lock_file};
+use driftcast_issuer::approval::{ApprovalError, Diary, MAX_PANEL_FILE_BYTES, PanelDraft, lock_file};
 use driftcast_issuer::keys::{self, Key};
 use driftcast_store::RealDisk;
 
@@ -50,16 +50,17 @@ pub struct InitArgs {
     #[arg(value_name = "NAME=PUBLIC_KEY", value_parser = approver, required = true)]
     approvers: Vec<Approver>,
 
-    /// How many of them must approve each release
-    #[arg(long, value_name = "COUNT", default_value_t = 2)]
-    threshold: u8,
+    /// How many of them must approve each release; it must be over half [default: just over half]
+    #[arg(long, value_name = "COUNT")]
+    threshold: Option<u8>,
 }
 
 impl InitArgs {
     fn start(&self) -> Result<PanelDraft> {
         rewrite(&self.file, || {
             ensure!(!self.file.exists(), "{} exists; give another name, or remove it", self.file.display());
-            Ok(PanelDraft::new(Panel { threshold: self.threshold, approvers: self.approvers.clone() }, &mut entropy)?)
+            let threshold = self.threshold.unwrap_or(u8::try_from(self.approvers.len() / 2 + 1).unwrap_or(u8::MAX));
+            Ok(PanelDraft::new(Panel { threshold, approvers: self.approvers.clone() }, &mut entropy)?)
         })
     }
 }
@@ -83,7 +84,12 @@ impl JoinArgs {
 
     fn add_part(&self, key: &Key) -> Result<PanelDraft> {
         let mut draft = read(&self.file)?;
+        // A finished panel may have signed already, and `join` then only restores the share.
+        let is_new = draft.key().is_err();
         if let Some(share) = draft.join(key, &mut entropy)? {
+            if is_new {
+                Diary::begin(&RealDisk, &self.key)?;
+            }
             let (path, panel) = (share.save(&RealDisk, &self.key, key, &mut entropy)?, share.panel_key()?);
             writeln!(stdout(), "{} has your share of the key {}", path.display(), hex::encode(panel.0))?;
         }

@@ -111,7 +111,8 @@ fn an_approver_keeps_no_nonce_in_any_file_so_a_restored_backup_signs_no_commitme
     succeeds(&mut office.run("approve first --key bob --yes"));
     assert_eq!(alice.exit_code(), Some(0));
 
-    fs::remove_file(office.0.path("alice.diary")).unwrap();
+    let (diary, path) = backup.iter().find(|(_, path)| path.ends_with("alice.diary")).unwrap();
+    fs::write(path, diary).unwrap();
     assert_eq!(alices_files(), backup);
     succeeds(&mut office.run("approve replay --key carol --yes"));
     assert!(office.approve_first("replay", "alice").log().contains("approved by alice. It needs 1 more"));
@@ -137,6 +138,8 @@ fn each_slip_is_refused_with_its_cause() {
     office.propose("first", "deny 18\n");
     fs::File::create(office.0.path("huge")).unwrap().set_len(400_000_001).unwrap();
     let stranger = succeeds(&mut office.run("issuer keygen dave"));
+    let four =
+        ["a", "b", "c", "d"].map(|it| format!("{it}={}", succeeds(&mut office.run(&format!("issuer keygen {it}")))));
     fs::copy(office.0.path("alice"), office.0.path("moved")).unwrap();
     for (line, cause) in [
         ("approve panel", "it is another kind of file"),
@@ -150,6 +153,7 @@ fn each_slip_is_refused_with_its_cause() {
         ("issuer publish issuer maps bundle", "--allow-class maps"),
         ("issuer publish issuer unused bundle --propose second", "unused has no panel"),
         (&format!("panel init other dave={stranger}"), "threshold must be from 2"),
+        (&format!("panel init other --threshold 2 {}", four.join(" ")), "over half of the 4 approvers"),
         (&format!("panel init other dave={stranger} david={stranger}"), "the same name or the same key"),
     ] {
         fails(&mut office.run(line), cause);
