@@ -28,7 +28,7 @@ impl History {
         }
     }
 
-    pub(super) fn note_bypassed(&mut self, losers: impl IntoIterator<Item = Mark>) {
+    pub fn note_bypassed(&mut self, losers: impl IntoIterator<Item = Mark>) {
         self.bypassed.extend(losers);
         self.bypassed.retain(|loser| !self.accepted.contains(&loser.id()));
         while self.bypassed.len() > KEPT_SIDES {

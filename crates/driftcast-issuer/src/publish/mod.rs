@@ -4,6 +4,7 @@ pub mod advice;
 mod draft;
 pub mod guard;
 mod openers;
+mod overheard;
 pub(crate) mod panels;
 pub(crate) mod permit;
 pub(crate) mod rollout;
@@ -134,6 +135,8 @@ pub enum Follows {
     Own,
     /// The relay heard it, and this issuer has no record of signing it.
     Heard(Version),
+    /// As [`Self::Heard`], where another machine of the shared store may have signed it. The two are in conflict.
+    Overheard(Version),
     /// There were several, and the publication settles their conflict.
     Conflict(Conflict),
     /// The issuer was restored, and may have forgotten it.
@@ -250,7 +253,7 @@ pub(crate) fn decide(
         );
         attester.sign(state, &ledger.trust, &key, 1)?;
         let entry = Entry::new(&publication.release, files.clone());
-        state.classes.entry(class.clone()).or_default().add(entry, Source::Log);
+        overheard::log(machine, &ledger, state.classes.entry(class.clone()).or_default(), class, entry);
         state.restores.note_publication(class);
         if let Some((old, _)) = ledger.offered(class).filter(|_| decision.content.is_step()) {
             state.restores.carry_set_back(&old.mark, &publication.release);
@@ -475,6 +478,9 @@ fn basis(
     }
     let urgent = if is_urgent { version } else { included.min(version) };
     lineage.urgent_issued = history.urgent_issued(&ledger.trusts(class), urgent, now).filter(|_| urgent != version);
+    let overheard = overheard::marks(machine, ledger, class);
+    lineage.replaces =
+        overheard::parents_without(ledger, class, &overheard, (version, urgent), now).or(lineage.replaces);
     // Only the issuer overrules a revoked key by a routine release.
     let revoked_before = match is_urgent {
         _ if routine::is_delegates(&ledger.trust, key) => None,
@@ -496,7 +502,7 @@ fn basis(
         urgent,
         lineage,
         opa: guard::opa::Past::of(ledger, class),
-        follows: follows(ledger, class),
+        follows: overheard.last().map_or_else(|| follows(ledger, class), |mark| Follows::Overheard(mark.rank.version)),
         terms,
         promotes,
         ends: status::rollout(ledger, class),

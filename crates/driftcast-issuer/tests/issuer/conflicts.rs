@@ -1,7 +1,7 @@
 //! Two machines and a bucket: outages, restores, conflicts and thefts.
 
 use crate::support::station::Station;
-use crate::support::{Rig, class, noise, revocation, versions};
+use crate::support::{Rig, class, exported, noise, revocation, versions};
 use driftcast_core::statement::{Lineage, Release, ReleaseBody};
 use driftcast_core::{Bytes, Timestamp, Version};
 use driftcast_issuer::{Change, Conflict, Content, Decision, EpochNote, IssuerError, Revocation, Standing};
@@ -103,6 +103,39 @@ fn of_two_urgent_decisions_the_later_wins_and_the_operator_can_prefer_the_other(
     assert!(matches!(first.issuer.settle(&class("list"), loser.version), Err(IssuerError::NotInForce(..))));
     assert!(roll_back(&second, &loser, Some(&winner)).may_follow(&winner));
     assert_eq!((first.exported("list").unwrap().1, conflict(&first)), (early, None));
+}
+
+#[test]
+fn a_revocation_that_was_only_overheard_ends_in_a_conflict_and_keeps_no_other_from_being_sent() {
+    for (hearer_is_cut_off, skew_cs) in [(true, 0), (false, 0), (true, -3000), (false, -3000)] {
+        let [v1, heard, own, again] = versions();
+        let ([first, second], _) = pair(&v1);
+        let trust = first.trust();
+        let (signer, hearer) = match hearer_is_cut_off {
+            true => (first.issuer.clone(), second.issuer.without_store()),
+            false => (first.issuer.without_store(), second.issuer.clone()),
+        };
+        let overheard = signer.publish(&class("list"), heard, true, first.tick()).unwrap().release;
+        hearer.adopt(&trust, std::slice::from_ref(&overheard), None).unwrap();
+        second.clock.set(Timestamp(first.tick().0.wrapping_add_signed(skew_cs)));
+        // A second one answers the alarm only if the first had to replace the overheard release.
+        for bundle in [&own, &again].into_iter().take(if skew_cs == 0 { 2 } else { 1 }) {
+            let sent = hearer.publish(&class("list"), bundle.clone(), true, second.tick()).unwrap().release;
+            assert!(sent.may_follow(&overheard) && exported(&hearer, "list") == Some((sent, bundle.clone())));
+        }
+        for rig in [&first, &second, &first] {
+            rig.issuer.finish().unwrap();
+        }
+        for rig in [&first, &second] {
+            assert_eq!(
+                conflict(rig).map(|it| it.losers[0].version),
+                Some(overheard.version),
+                "{hearer_is_cut_off} {skew_cs}"
+            );
+        }
+        first.publish_urgent("list", &v1);
+        assert_eq!((conflict(&first), conflict(&second)), (None, None));
+    }
 }
 
 #[test]
@@ -250,7 +283,8 @@ fn a_job_that_began_before_a_revocation_was_heard_fails_and_only_an_urgent_one_t
     assert!(matches!(first.issuer.decide(start, &decision, &|_| ()), Err(IssuerError::Superseded { .. })));
     assert_eq!(refuses_routine(&first, &routine), (revoked.version, None));
     assert!(first.publish_urgent("list", &routine).may_follow(&revoked));
-    assert_eq!((conflict(&second), first.issuer.classes().unwrap()[0].suspected_theft), (None, None));
+    assert_eq!(conflict(&second).unwrap().losers[0].version, revoked.version);
+    assert_eq!(first.issuer.classes().unwrap()[0].suspected_theft, None);
     assert_eq!(first.issuer.history().unwrap().len(), 3);
 }
 

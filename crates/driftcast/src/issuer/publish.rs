@@ -392,6 +392,10 @@ fn announce(issuer: &Issuer, publication: Publication) -> Record {
     match publication.follows {
         Follows::Own => {}
         Follows::Heard(version) => eprintln!("note: this replaces version {version}, which was signed elsewhere"),
+        Follows::Overheard(version) => eprintln!(
+            "warning: this conflicts with version {version}, which was signed elsewhere and is not in the log. If another \
+             machine published that, publish a file with both changes once the log has it"
+        ),
         Follows::Conflict(conflict) => {
             eprintln!("note: this settles a conflict: {}", status::contenders(&conflict))
         }
