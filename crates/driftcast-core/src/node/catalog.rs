@@ -322,7 +322,7 @@ impl Catalog {
             }
             // The issuer may publish a delegated class too, so its heartbeat must be as recent as the delegates'.
             let newest = class.active.as_ref().filter(|active| active.version == class.announced());
-            if let Some(time) = newest.and_then(|active| self.delegates.confirmation(active, &self.trust)) {
+            if let Some(time) = newest.and_then(|active| self.delegates.confirmation(active, heartbeat, &self.trust)) {
                 class.confirmed = class.confirmed.max(Some((class.active_version(), time.min(heartbeat.time))));
             }
         }

@@ -1,5 +1,6 @@
 //! One class as a node knows it, and the rules for which of its releases the node would take next.
 
+mod given_up;
 mod heard;
 mod in_between;
 mod rollout;
@@ -7,6 +8,7 @@ mod shortcut;
 
 use std::collections::BTreeSet;
 
+pub use self::given_up::GivenUp;
 use self::heard::Heard;
 pub use self::heard::{Doubt, Record as HeardRecord};
 use self::in_between::InBetween;
@@ -41,6 +43,7 @@ pub struct Class {
     /// On a device without its floor: the lowest version that a fresh statement has shown to be the newest.
     pub vouched: Option<Version>,
     pub heard: Heard,
+    given_up: Vec<GivenUp>,
     pub active: Option<Release>,
     /// The highest release that the newest root upholds. It is never a staged one, so the active one may be above it.
     pub newest: Option<Release>,
@@ -130,6 +133,7 @@ impl Class {
             bounds: Vec::new(),
             vouched: None,
             heard: Heard::default(),
+            given_up: Vec::new(),
             active: None,
             newest: None,
             verdict: None,
@@ -405,6 +409,11 @@ impl Class {
         self.bounds.iter().find(|bound| self.floor == Some(bound.version))
     }
 
+    /// The release that is active, or was so last.
+    fn last(&self) -> Option<&Release> {
+        self.active.as_ref().or(self.floors_own())
+    }
+
     /// Raises [`Self::carried`] to what is held. That ends the fallback's claim to room, so it waits while a payload of
     /// the fallback is being stored.
     pub fn note_carried(&mut self, holdings: &Holdings) {
@@ -477,7 +486,7 @@ impl Class {
         self.dates.retain(|issued| held.contains(&issued));
     }
 
-    pub fn activated(&mut self, release: Release) {
+    pub fn activated(&mut self, release: Release, trust: &Trust) {
         self.note_unchanged(&release);
         self.floor = self.floor.max(Some(release.version));
         for failed in [&mut self.work.unpatchable, &mut self.work.broken] {
@@ -488,7 +497,12 @@ impl Class {
             self.dates.reassign(release.issued, heard_at);
         }
         let former = std::mem::replace(&mut self.bounds, vec![release.clone()]);
-        former.into_iter().chain(self.displaced.take()).for_each(|former| self.note_displaced(&former));
         self.active = Some(release);
+        self.review_given_up(trust);
+        let heard = self.heard.witnesses().chain(&self.rival).filter(|heard| trust.upholds(heard)).cloned();
+        for passed in Vec::from_iter(heard.chain(former.clone())) {
+            self.note_if_given_up(&passed, trust);
+        }
+        former.into_iter().chain(self.displaced.take()).for_each(|former| self.note_displaced(&former));
     }
 }

@@ -90,13 +90,19 @@ impl Delegates {
         Some(highest.or(retirement)?.max(issuers_bound))
     }
 
-    /// The time up to which all of its class's delegates have spoken, if one of them calls `release` the newest.
-    pub fn confirmation(&self, release: &Release, trust: &Trust) -> Option<Timestamp> {
-        let heard = |signer| self.0.get(&signer).filter(|heard| heard.is_well_dated).map(|heard| &heard.heartbeat);
-        let heartbeats: Vec<_> = signers(&release.class, trust).map(heard).collect::<Option<_>>()?;
-        let mut listings = heartbeats.iter().filter_map(|heartbeat| heartbeat.listing(release.class.id()));
-        let is_named = listings.any(|listing| listing.names(release.general_body()));
-        heartbeats.iter().map(|heartbeat| heartbeat.time).min().filter(|_| is_named)
+    /// The time up to which all of its class's delegates have spoken of that class, if its signer calls `release` the
+    /// newest. Where that is the issuer, each delegate must also have heard of the release.
+    pub fn confirmation(&self, release: &Release, issuers: &Heartbeat, trust: &Trust) -> Option<Timestamp> {
+        let (class, body) = (&release.class, release.general_body());
+        let word = |signer| {
+            let heartbeat = &self.0.get(&signer).filter(|heard| heard.is_well_dated)?.heartbeat;
+            Some((heartbeat.time, heartbeat.listing(class.id()).or(heartbeat.least_listing(class))?))
+        };
+        let words: Vec<_> = signers(class, trust).map(word).collect::<Option<_>>()?;
+        let is_named = words.iter().any(|(_, listing)| listing.names(body))
+            || (issuers.least_listing(class).is_some_and(|bound| bound.owns(body))
+                && words.iter().all(|(_, listing)| listing.version == body.version));
+        words.iter().map(|(time, _)| *time).min().filter(|_| is_named)
     }
 
     /// The heartbeats that [`Self::version_of`] lacks for these classes.

@@ -137,7 +137,7 @@ impl Files {
 
     /// Removes the records once the device has caught up with all of them.
     pub fn remove_spent_records(&mut self, catalog: &Catalog, agenda: &mut Agenda) {
-        if self.may_have_records() && catalog.classes.values().all(|class| class.record_to_save().is_none()) {
+        if self.may_have_records() && heard_file::to_bytes(catalog).is_empty() {
             self.heard = Some(Bytes::new());
             agenda.queue(Task::Remove(Key::Heard));
         }

@@ -16,7 +16,7 @@ use super::library::Library;
 use super::payloads::Payloads;
 use super::plan::{Setbacks, routes};
 use super::{LinkId, LinkKind, Profile};
-use crate::statement::{Draw, GroupName, OpaClass, Release};
+use crate::statement::{Draw, GroupName, Heartbeat, OpaClass, Release};
 use crate::{ClassName, Now, Timestamp, Uptime, Version};
 
 /// One reading of a node's state.
@@ -74,7 +74,8 @@ pub enum ClassState {
     /// The device does not take the class, and holds it for others.
     Relaying,
     /// The issuer calls another bundle the newest, but taking it would undo a later decision or reuse a version. Or a
-    /// root has replaced the key that signed the active bundle, which may be a thief's.
+    /// root has replaced the key that signed the active bundle, which may be a thief's. Or the active bundle has replaced a
+    /// revocation of which its signer did not know.
     Disputed,
     /// The issuer has ended the class.
     Retired,
@@ -264,6 +265,13 @@ impl Sources<'_> {
             return Some(suspicion(active));
         }
         let active = class.active.as_ref()?;
+        if let Some(urgent) = class.given_up_urgent() {
+            return Some(format!(
+                "version {} may undo the urgent version {urgent}, of which its signer did not know; publish the class again, \
+                 urgently, with both changes",
+                active.version
+            ));
+        }
         Some(match class.doubt()? {
             Doubt::LeftOut => suspicion(active),
             Doubt::Twin => {
@@ -274,13 +282,14 @@ impl Sources<'_> {
 
     /// Whether a release no longer counts, and no rotation will sign it again since its class was delegated. No heartbeat
     /// gives such a class's version, so nothing else would show that. A retirement is doubted only if the issuer knows of
-    /// a release that does count.
+    /// another release.
     fn is_abandoned(&self, release: &Release) -> bool {
         let Catalog { trust, heartbeat, .. } = self.catalog;
         let roots = (release.version.epoch()..trust.epoch()).filter_map(|epoch| trust.root_at(epoch).ok());
+        let is_other = |it: &Heartbeat| ![Version::NONE, release.version].contains(&it.least_of(&release.class));
         !trust.upholds(release)
             && roots.flat_map(|root| &root.release_keys).any(|key| key.delegates(&release.class))
-            && (!release.retires || heartbeat.iter().any(|it| it.least_of(&release.class) != Version::NONE))
+            && (!release.retires || heartbeat.iter().any(is_other))
     }
 
     fn class_status(&self, class: &Class, ages: &Ages, now: Uptime) -> ClassStatus {

@@ -12,6 +12,7 @@ use crate::{ClassId, ClassName, MAX_CLASSES, Timestamp, Version, encoding};
 /// The ids of a heartbeat's fields, which are optional.
 const SHARED: u32 = 2;
 const URGENT: u32 = 4;
+const OWN: u32 = 6;
 
 /// What a heartbeat says.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,6 +36,8 @@ pub struct Listing {
     pub urgent: Version,
     /// The start of the bundle's SHA-256. Only format 1 has none.
     content: Option<[u8; 8]>,
+    /// In a bound, the same for a release that the issuer has signed itself, and knows to be its last.
+    own: Option<[u8; 8]>,
 }
 
 const NO_CONTENT: [u8; 8] = [0; 8];
@@ -50,18 +53,29 @@ impl Listing {
             version: release.version,
             urgent: release.urgent,
             content: release.sha256.first_chunk().copied(),
+            own: None,
         }
     }
 
     /// Says that a version exists, when the issuer no longer has its release. It confirms no bundle.
     pub fn announcing(class: ClassId, version: Version) -> Self {
-        Self { class, version, urgent: Version::NONE, content: Some(NO_CONTENT) }
+        Self { class, version, urgent: Version::NONE, content: Some(NO_CONTENT), own: None }
     }
 
     /// Says that a delegated class has reached this release, and may be further on. It has an id that is no class's, so
     /// that no program takes it for the newest version.
     pub fn at_least(release: &ReleaseBody) -> Self {
         Self { urgent: release.urgent, ..Self::reaching(&release.class, release.version) }
+    }
+
+    /// As [`Self::at_least`], for the last release that the issuer has signed. Its delegates may have signed later ones.
+    pub fn at_least_own(release: &ReleaseBody) -> Self {
+        Self { own: release.sha256.first_chunk().copied(), ..Self::at_least(release) }
+    }
+
+    /// Whether it is [`Self::at_least_own`] of this release.
+    pub fn owns(&self, release: &ReleaseBody) -> bool {
+        self.version == release.version && self.own.is_some_and(|start| release.sha256.starts_with(&start))
     }
 
     /// As [`Self::at_least`], for a bare version. A delegate says by this that it has itself signed nothing higher.
@@ -127,6 +141,8 @@ impl HeartbeatBody {
         };
         let told = self.newest.iter().rposition(|listing| listing.urgent != Version::NONE);
         fields.put(URGENT, told.map(|last| self.newest[..=last].iter().map(distance).collect::<Vec<_>>()));
+        let own = Vec::from_iter((0..=u8::MAX).zip(&self.newest).filter_map(|(place, it)| Some((place, it.own?))));
+        fields.put(OWN, Some(own).filter(|own| !own.is_empty()));
         fields.write(&mut bytes);
         bytes
     }
@@ -218,6 +234,9 @@ impl Heartbeat {
         let distances = fields.take::<Vec<u64>>(URGENT)?.unwrap_or_default();
         for (listing, distance) in body.newest.iter_mut().zip(distances).filter(|(_, distance)| *distance > 0) {
             listing.urgent = Version(listing.version.0.saturating_sub(distance - 1));
+        }
+        for (place, own) in fields.take::<Vec<(u8, [u8; 8])>>(OWN)?.unwrap_or_default() {
+            body.newest.get_mut(usize::from(place)).ok_or(StatementError::Malformed)?.own = Some(own);
         }
         fields.refuse_critical()?;
         body.validate()?;

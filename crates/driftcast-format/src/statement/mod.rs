@@ -5,6 +5,7 @@
 
 mod approval;
 mod audience;
+mod awareness;
 mod delivery;
 mod description;
 mod envelope;
@@ -23,6 +24,7 @@ mod trust_file;
 
 pub use approval::{Approval, Unapproved};
 pub use audience::{Audience, BadAudience, Draw, GroupName, MAX_GROUPS, Share};
+pub use awareness::Subject;
 pub use delivery::{Checkpoint, Delivery, Gap, MAX_ENDING_BYTES, MAX_GAPS, MAX_SEGMENTS};
 pub use description::Description;
 pub use ed25519_dalek::SigningKey;

@@ -1,8 +1,9 @@
 //! The state with its statements verified, and what follows from it for each class. Nothing here does I/O.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use driftcast_format::statement::{BlindSpot, Release, RootBody, Trust};
+use driftcast_format::statement::{BlindSpot, Listing, Release, RootBody, Trust};
 use driftcast_format::{ClassName, Version};
 use serde::Serialize;
 
@@ -192,22 +193,41 @@ impl Ledger {
         newest.rank.version.epoch() < self.trust.epoch() && (is_void || !is_another_keys)
     }
 
-    /// The latest that is known here of each delegated class: what this issuer last decided, of which the delegate may
-    /// not have heard, or a delegate's release that has won since, whose own heartbeat a relay may hide.
-    pub fn known_in_delegated_classes(&self) -> impl Iterator<Item = &Release> {
-        let delegated = self.classes.iter().filter(|(class, _)| is_delegated(self.trust.root(), class));
-        delegated.filter_map(|(_, Verdict { outcome, own, verified, .. })| {
-            let winner = outcome.winner.as_ref().filter(|(_, source)| *source == Source::Colleague);
-            let known = winner.and_then(|(mark, _)| verified.get(mark)).into_iter().chain(own.iter().map(|(_, it)| it));
-            known.filter(|release| self.trust.upholds(release)).max_by_key(|release| release.version)
+    /// A bound for each delegated class, by the latest that is known here: what this issuer last decided, of which the
+    /// delegate may not have heard, or a delegate's release that has won since, whose own heartbeat a relay may hide.
+    ///
+    /// A heartbeat may not have room for all. Those come first of which no delegate can be relied on to tell.
+    pub fn delegated_bounds(&self) -> impl Iterator<Item = Listing> {
+        let delegated = self.classes.keys().filter(|class| is_delegated(self.trust.root(), class));
+        let mut latest = Vec::from_iter(delegated.filter_map(|class| self.latest_known(class)));
+        latest.sort_by_key(|(release, is_delegates)| {
+            (*is_delegates, self.is_ended(&release.class), release.retires.then_some(Reverse(release.version)))
+        });
+        latest.into_iter().map(|(release, _)| match self.sure_release(&release.class) == Some(release) {
+            true => Listing::at_least_own(release),
+            false => Listing::at_least(release),
         })
+    }
+
+    /// The highest release of a class that a device must not be confirmed without, and whether a listed delegate signed
+    /// it. One whose key was replaced counts too, since no rotation signs it again and it may be a revocation.
+    fn latest_known(&self, class: &ClassName) -> Option<(&Release, bool)> {
+        let (accepted, Verdict { outcome, own, verified, .. }) =
+            (&self.state.history(class).accepted, self.classes.get(class)?);
+        let winner = outcome.winner.as_ref().filter(|(_, source)| *source == Source::Colleague);
+        let winner = winner.and_then(|(mark, _)| verified.get(mark)).map(|it| (it, self.trust.upholds(it)));
+        let own = own.iter().filter(|(entry, own)| self.trust.upholds(own) || !accepted.contains(&entry.mark.id()));
+        winner.into_iter().chain(own.map(|(_, own)| (own, false))).max_by_key(|(release, _)| release.version)
     }
 
     /// The release that a heartbeat may call the class's newest.
     pub fn vouched(&self, class: &ClassName) -> Option<&Release> {
-        let is_sure = self.standing(class) == Standing::Current
-            && !is_delegated(self.trust.root(), class)
-            && self.classes[class].outcome.obstacles.is_empty();
+        self.sure_release(class).filter(|_| !is_delegated(self.trust.root(), class))
+    }
+
+    /// The class's own release, if this issuer knows of no later one, can have forgotten none, and every device takes it.
+    fn sure_release(&self, class: &ClassName) -> Option<&Release> {
+        let is_sure = self.standing(class) == Standing::Current && self.classes[class].outcome.obstacles.is_empty();
         self.offered(class).map(|(_, release)| release).filter(|_| is_sure)
     }
 }

@@ -216,7 +216,7 @@ fn draft_heartbeat(
     if machine.stores.is_cut_off || (newest.is_empty() && state.restores.may_lack_anything()) {
         return Err(IssuerError::NothingToConfirm);
     }
-    newest.extend(ledger.known_in_delegated_classes().map(|it| Listing::at_least(it)).take(MAX_CLASSES - newest.len()));
+    newest.extend(ledger.delegated_bounds().take(MAX_CLASSES - newest.len()));
     let used = if state.heartbeat.epoch() == epoch { state.heartbeat.counter() } else { 0 };
     let is_committed = |last: &HeartbeatBody| (last.counter, last.counter.epoch()) == (state.heartbeat, epoch);
     let counter = match last.filter(|last| is_committed(last) && last.newest == newest) {

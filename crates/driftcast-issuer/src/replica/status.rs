@@ -148,6 +148,14 @@ fn is_only_overheard(machine: &Machine, Ledger { state, trust, .. }: &Ledger, cl
     })
 }
 
+/// Whether this is a delegate of the class that may have forgotten a release of its own. Its heartbeats then leave the
+/// class out, whoever signed the last release that it knows.
+fn is_forgetful_delegate(machine: &Machine, Ledger { state, trust, .. }: &Ledger, class: &ClassName) -> bool {
+    let mut delegates = trust.root().release_keys.iter().filter(|listed| listed.delegates(class));
+    state.restores.may_lack_release(class)
+        && machine.keyring().is_ok_and(|keyring| delegates.any(|listed| keyring.get(listed.key).is_some()))
+}
+
 pub(crate) fn is_apart(machine: &Machine, Ledger { state, trust, .. }: &Ledger) -> bool {
     machine.stores.remote.is_none() && state.restores.may_lack_anything() && state.restores.shared_in == trust.epoch()
 }
@@ -173,6 +181,7 @@ pub(crate) fn status(machine: &Machine, ledger: Ledger) -> Result<Status> {
             urgent: ledger.own(class).is_some_and(|(entry, _)| entry.mark.is_urgent()),
             standing: match ledger.standing(class) {
                 Standing::Current if lacks_payloads(machine, &ledger, class)? => Standing::Behind,
+                Standing::Delegated if is_forgetful_delegate(machine, &ledger, class) => Standing::Unknown,
                 standing => standing,
             },
             vouched: ledger.vouched(class).is_some(),

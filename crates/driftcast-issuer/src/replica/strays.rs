@@ -7,9 +7,8 @@ use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
 use driftcast_format::ClassName;
-use driftcast_format::statement::{Release, Trust};
+use driftcast_format::statement::{Release, Subject, Trust};
 
-use super::awareness::{self, Subject};
 use super::log::Log;
 use super::state::Class;
 use super::unchecked::Unchecked;
@@ -31,9 +30,8 @@ pub(super) fn note_hidden(known: &mut Class, other: &Class, trust: impl FnOnce()
                 let Some((later, earlier)) = signed(head).zip(signed(mark)) else { return is_contested };
                 let should_tell =
                     is_contested || union.marks[head] == Source::Colleague || later.lineage.awareness.is_some();
-                let is_unaware = trust
-                    .as_ref()
-                    .is_some_and(|trust| awareness::is_unaware(trust, &later, &earlier, Subject::Revocations));
+                let is_unaware =
+                    trust.as_ref().is_some_and(|trust| Subject::Revocations.is_unaware(trust, &later, &earlier));
                 let signer = |release| trust.as_ref()?.signer_of(release).map(|listed| listed.key);
                 let is_one_colleagues = union.marks[head] == Source::Colleague && signer(&later) == signer(&earlier);
                 // An earlier program's statement tells only which revocations were heard.
@@ -55,8 +53,7 @@ pub(super) fn note_late(class: &mut Class, trust: &Trust, release: &Release) {
             && release.lineage.awareness.is_some()
             && trust.upholds(release)
             && !class.history.marks.contains_key(&Mark::from(&**release));
-        let is_unaware =
-            || awareness::is_unaware(trust, &head, release, Subject::Revocations) || has_missed(trust, &head, release);
+        let is_unaware = || Subject::Revocations.is_unaware(trust, &head, release) || has_missed(trust, &head, release);
         head.overlooks(release) || (should_tell && is_unaware())
     };
     let mark = Mark::from(&**release);
@@ -67,7 +64,7 @@ pub(super) fn note_late(class: &mut Class, trust: &Trust, release: &Release) {
 
 /// Whether `later` says that its signer had not heard of a decision that is still in force.
 fn has_missed(trust: &Trust, later: &Release, earlier: &Release) -> bool {
-    trust.upholds(earlier) && awareness::is_unaware(trust, later, earlier, Subject::Decisions)
+    trust.upholds(earlier) && Subject::Decisions.is_unaware(trust, later, earlier)
 }
 
 fn statement(class: &Class, trust: &Trust, mark: &Mark) -> Option<Release> {

@@ -22,6 +22,7 @@ mod recovery;
 mod rollbacks;
 mod rollouts;
 mod shortcuts;
+mod signers;
 mod staged;
 mod starts;
 #[path = "../support/mod.rs"]

@@ -261,6 +261,7 @@ fn outcome(class: &ClassStatus) -> String {
         (ClassState::Retired, _) => "retired by the issuer".to_owned(),
         (ClassState::Empty, _) if class.newest_version.is_some() => "it has no bundle".to_owned(),
         (ClassState::Empty, _) => "no version is known".to_owned(),
+        (_, Some(note)) if class.version == Some(newest) => format!("version {newest} is active, but in doubt: {note}"),
         (_, Some(note)) => format!("version {newest} is not active: {note}"),
         (_, None) => format!("version {newest} is not active: the file does not hold its bundle"),
     }

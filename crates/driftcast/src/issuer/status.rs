@@ -300,7 +300,10 @@ fn describe_theft(status: &Status) -> Option<String> {
 fn describe_restore(status: &Status) -> Option<String> {
     let text = "this issuer was rebuilt, restored or copied, so it confirms a class only once that has been published \
                 again with --urgent, and refuses routine publications until then. If it was only moved, run `driftcast issuer resume`";
-    status.is_restored.then(|| text.into())
+    let unknown = status.classes.iter().filter(|report| report.standing == Standing::Unknown);
+    let unknown = Vec::from_iter(unknown.map(|report| report.class.clone()));
+    let named = (!unknown.is_empty()).then(|| format!(". It does not confirm {}", list(&unknown)));
+    status.is_restored.then(|| text.to_owned() + &named.unwrap_or_default())
 }
 
 /// It is no alarm, since whoever has the revoked key could raise that at will.

@@ -102,7 +102,7 @@ impl Class {
     /// The highest urgent version that the device has heard of and lacks.
     pub fn missing_urgent(&self) -> Option<Version> {
         let sought = self.targets().map(|target| target.urgent).filter(|urgent| self.lacks_urgent(*urgent));
-        sought.chain(self.unreached_urgent().filter(|_| self.takes)).max()
+        sought.chain(self.unreached_urgent().filter(|_| self.takes)).chain(self.given_up_urgent()).max()
     }
 
     fn unreached_urgent(&self) -> Option<Version> {
@@ -130,6 +130,7 @@ impl Class {
         let version = Version(release.version.0.saturating_add(release.lineage.is_superseded.into()));
         self.claim(speaker, Claim { version, urgent: Version::NONE }, trust);
         self.note_revocation(release);
+        self.note_if_given_up(release, trust);
     }
 
     /// Remembers the urgent version of `release`, unless it only signs again what the device has already gone past. A
@@ -204,7 +205,7 @@ impl Class {
 
     /// Forgets the revocations that the device has reached, and notes a class that it has dropped.
     pub fn settle_heard(&mut self) {
-        let last = self.active.as_ref().or(self.floors_own()).cloned();
+        let last = self.last().cloned();
         let (last, Heard { record, witnesses }) = (last.as_ref().map(Release::general_body), &mut self.heard);
         record.revocations.retain(|epoch, urgent| lacks(last, *epoch, *urgent));
         witnesses.retain(|epoch, witness| lacks(last, *epoch, witness.urgent));
@@ -242,7 +243,7 @@ impl Class {
 
     /// The statement's body of the release that is active, or was so last.
     fn last_body(&self) -> Option<&ReleaseBody> {
-        self.active.as_ref().or(self.floors_own()).map(Release::general_body)
+        self.last().map(Release::general_body)
     }
 }
 

@@ -124,7 +124,13 @@ impl State {
 
     /// `is_news` says whether the device's programs are told.
     fn activated(&mut self, now: Now, release: Release, is_news: bool) {
-        self.class_of(&release).activated(release.clone());
+        let trust = self.catalog.trust.clone();
+        let class = self.class_of(&release);
+        let had_given_up = class.given_up_urgent().is_some();
+        class.activated(release.clone(), &trust);
+        if had_given_up || class.given_up_urgent().is_some() {
+            self.files.put_off_notes(now.uptime, &mut self.agenda);
+        }
         self.agenda.counters.activations += 1;
         self.files.stored(now.uptime, &mut self.agenda);
         self.files.save_put_off_notes(now.uptime, &self.catalog, &self.clock, &mut self.agenda);

@@ -117,7 +117,8 @@ impl State {
     pub(super) fn make_room_to_remember(&mut self, now: Uptime, key: &Key) -> bool {
         let in_force = || self.catalog.classes.values().filter(|class| class.shown().is_some());
         if *key == Key::Heard {
-            let has_no_other_record = in_force().any(|class| class.is_superseded() || class.doubt().is_some());
+            let has_no_other_record = in_force()
+                .any(|class| class.is_superseded() || class.doubt().is_some() || class.given_up_urgent().is_some());
             let has_room = has_no_other_record && self.make_room(now, Blocked::News);
             self.files.forget_heard();
             return has_room.then(|| self.save_notes(now)).is_some();

@@ -1,0 +1,60 @@
+# A device that gives up a revocation says so
+
+## The problem
+
+Two signers of one class revoke without hearing each other, and the later file lacks the earlier revocation. A device must take the later file, since it is a
+revocation too. It kept the earlier statement and sent it to the issuer, so it knew what had happened. It still showed `current`, and passed `--max-age`
+(`truck_gives_up_a_revocation_and_looks_healthy`). The same followed a plain `issuer revoke` on an issuer that was restored from a snapshot. By parcel, no command
+and no status failed (`revoke_after_a_snapshot_undoes_a_revocation`).
+
+## The rule
+
+The class is `disputed`, and `missing_urgent_version` names the revocation. Status, `--max-age`, the API's health and the metrics already read those two.
+[`given_up.rs`](../crates/driftcast-core/src/node/class/given_up.rs) has the rule.
+
+It begins only on signed proof that the signer did not know: the release's parents, its blind spots, or the version vector of a delegated class.
+A revocation that the device only heard of counts like one that was active, or the verdict would depend on the order of two parcels.
+
+## When it ends
+
+A release names only its parents, so in an undelegated class the second release after the conflict proves nothing either way.
+
+| It ends | Result |
+|---|---|
+| When the newest release no longer overlooks the revocation, as the report to the issuer does (not built) | The unaware signer's next routine job ends the alarm. |
+| Only when a release names the revocation (not built) | A truck that misses that one release is disputed for good. So is one whose revocation the issuer can never hear, as behind a beam. |
+| When a heartbeat confirms the active release (not built) | Heartbeats confirm the winner of an open conflict, and a snapshot's issuer confirms anything. |
+| **At the next urgent decision that does not itself show ignorance,** or a release that names the revocation, has its bundle, or revokes its key | Chosen. An urgent publication is how an operator vouches for a file everywhere else. |
+
+A plain `issuer revoke` makes the last decision again with a new urgent version. It keeps that decision's date, by which the device tells it from a publication.
+
+The version vectors were the issuer's alone. They moved to the format crate, because a truck that misses the first unaware release has no other proof. The issuer's test
+of a vector looked only at the signer of the earlier release. If that release had merely inherited its urgent version, the signer who made the revocation passed for unaware
+of it. The test now takes every signer that held that version.
+
+## Saving it
+
+The statement goes at the end of `cache/node.heard`, so the files of earlier releases read as before. Keeping it among the stored releases was not enough: nothing
+there says why a statement is kept, and it is dropped at the next activation.
+
+The first build passed both scripts, and lost the alarm at a restart after one more routine release. A second function decided whether the file was still needed,
+and knew only of the older records. A test that restarts after every step showed that. Both now ask one function.
+
+## The cost
+
+- `issuer settle` signs nothing, so it does not end a device's alarm. The runbook says to publish urgently.
+- After a real theft, a plain `revoke` leaves the trucks that ran the thief's urgent bundle disputed until an urgent publication. `--overrule` does not.
+- A restored issuer's blind spots last until it hears the revocation or rotates, and so does the alarm.
+- A file that does include the other side's revocation raises the alarm too. Devices do not read bundles.
+
+## Why classes keep several signers
+
+One signer for each class in an epoch would end the delegate's half of this, and the vectors with it. It would not end the other half, since a snapshot and a machine without
+its bucket sign with the issuer's own key. It would also take from the issuer the power to revoke in a delegated class without the offline root key.
+
+## What is left
+
+- In an undelegated class, a second urgent release by a signer that still has not heard ends the alarm. A truck that misses the first unaware release never raises it.
+  The issuer reports the conflict once the two sides meet.
+- An urgent file replaces a delegate's revocation that the issuer's daemon has heard, with no conflict. That is an edit of a stale file, and the issuer does not have the
+  delegate's bundle to compare it with.
