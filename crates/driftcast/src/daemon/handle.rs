@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
-use driftcast_core::node::{Coverage, Event, ImportReport, Node, RETRY_US};
+use driftcast_core::node::{Coverage, Event, ImportReport, Node, RETRY_US, Status};
 use driftcast_core::parcel::OpenParcel;
 use driftcast_core::payload::PayloadSpec;
 use driftcast_core::{ClassName, Now};
@@ -89,6 +89,11 @@ impl Handle {
     /// See [`Link::sound_peers`](crate::link::Link::sound_peers).
     pub(crate) fn sound_peers(&self) -> Result<Option<bool>> {
         self.caller.ask(ANSWER_LIMIT, Relay::sound_peers)
+    }
+
+    /// See [`Relay::backlog`].
+    pub(crate) fn backlog(&self) -> Result<Option<(Status, BTreeMap<ClassName, u64>)>> {
+        self.caller.ask(ANSWER_LIMIT, Relay::backlog)
     }
 
     /// Has the node count, from before its first frame.

@@ -1,12 +1,13 @@
 //! The loop on the node's thread: take frames and finished jobs in, hand frames and new jobs out.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender};
 
 use anyhow::Result;
-use driftcast_core::node::{Coverage, Event, Node};
-use driftcast_core::{Now, Uptime};
+use driftcast_core::node::{Coverage, Event, Node, Status};
+use driftcast_core::{ClassName, Now, Uptime};
 use tracing::{info, warn};
 
 use super::lanes::Lanes;
@@ -215,6 +216,12 @@ impl Relay {
 
     pub fn sound_peers(&mut self, now: Now) -> Option<bool> {
         self.links.iter_mut().filter_map(|link| link.sound_peers(&mut self.node, now)).max()
+    }
+
+    /// The node's status and [needs](Node::needs), once it knows the releases that its named peers have.
+    pub fn backlog(&mut self, now: Now) -> Option<(Status, BTreeMap<ClassName, u64>)> {
+        let is_level = self.links.iter_mut().all(|link| link.knows_peers_releases(&mut self.node, now));
+        is_level.then(|| (self.node.status(now), self.node.needs()))
     }
 
     pub fn coverage(&self, now: Now) -> Option<Coverage> {

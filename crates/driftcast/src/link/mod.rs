@@ -129,6 +129,11 @@ trait Transport: Send {
         self.named_peer_answers(wiring.now.uptime)
     }
 
+    /// Whether the node knows the releases that each named peer has, of those that are answering.
+    fn knows_peers_releases(&self, _wiring: &Wiring) -> bool {
+        true
+    }
+
     /// How many peers it serves without a core link.
     fn idle_peers(&self) -> usize {
         0
@@ -302,6 +307,11 @@ impl Link {
     /// quiet for nearly that long is polled, whatever `nat` says, so only a link that is asked pays for knowing.
     pub fn sound_peers(&mut self, node: &mut Node, now: Now) -> Option<bool> {
         self.transport.sound_peers(&mut self.accounts.wiring(node, now))
+    }
+
+    /// Whether the node knows the releases that each named peer has, of those that are answering.
+    pub fn knows_peers_releases(&mut self, node: &mut Node, now: Now) -> bool {
+        self.transport.knows_peers_releases(&self.accounts.wiring(node, now))
     }
 
     /// What it was opened with.

@@ -1,11 +1,13 @@
 //! What a node still waits for. A driver that can choose among peers judges them by it.
 
-use super::Allowance;
+use std::collections::BTreeMap;
+
 use super::budget::admission::{Admission, Verdict};
 use super::view::needy;
-use crate::Uptime;
+use super::{Allowance, LinkId};
 use crate::node::Node;
 use crate::node::catalog::Class;
+use crate::{ClassId, ClassName, Uptime, Version};
 
 impl Node {
     /// What is lacking of each urgent, or each routine, payload on the cheapest routes of the device's own classes.
@@ -38,6 +40,29 @@ impl Node {
             class.takes && listed > class.newest_version().max(class.active_version())
         };
         self.state.catalog.classes.values().filter(is_behind).count() as u64
+    }
+
+    /// Whether the peer of a wire has shown that it knows the same releases as this node.
+    pub fn is_level_on(&self, link: LinkId) -> bool {
+        let wire = self.links.get(link.0 as usize).and_then(|link| link.as_ref()?.wire());
+        wire.is_some_and(|peer| peer.knows_the_same(self.state.catalog.digest))
+    }
+
+    /// Whether it knows this release of a class, or a later one.
+    pub fn knows(&self, class: ClassId, version: Version) -> bool {
+        self.state.catalog.classes.get(&class).is_some_and(|class| class.newest_version() >= version)
+    }
+
+    /// The bytes that are still to be fetched for each class's newest release, whether the device takes or relays it.
+    pub fn needs(&mut self) -> BTreeMap<ClassName, u64> {
+        let (view, mut needs) = (self.state.for_links().0, BTreeMap::new());
+        for (wanted, partial) in needy(view).filter(|(it, _)| it.instead_of.is_none()) {
+            let mut newest = view.catalog.classes.values().filter_map(|class| class.newest.as_ref());
+            if let Some(release) = newest.find(|it| it.payloads().any(|spec| spec.id == wanted.id)) {
+                *needs.entry(release.class.clone()).or_default() += partial.needed_bytes();
+            }
+        }
+        needs
     }
 
     /// The urgent and the routine bytes that the device lacks for its own classes, and that a wire with this allowance

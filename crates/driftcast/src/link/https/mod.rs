@@ -21,6 +21,7 @@ use std::sync::mpsc::{Receiver, channel};
 
 use anyhow::Result;
 use driftcast_core::Uptime;
+use driftcast_core::mirror::Head;
 use driftcast_core::node::{LinkId, Traffic};
 use driftcast_store::locked;
 use tokio::sync::watch;
@@ -40,6 +41,7 @@ pub struct Https {
     questions: Receiver<Question>,
     health: Arc<std::sync::Mutex<Health>>,
     tally: Arc<Tally>,
+    head: watch::Receiver<Option<Arc<Head>>>,
     /// Tells of each change to the network, with how often the device has slept. To drop it stops the thread.
     network: watch::Sender<u64>,
     maintained_at: Option<Uptime>,
@@ -57,7 +59,7 @@ impl Https {
         let ((asker, questions), (network, mut changes)) = (channel(), watch::channel(0));
         let session =
             Session::new(source.clone(), Client::new(source, budget_bytes, changes.clone())?, asker, waker.clone());
-        let (health, tally) = (session.health.clone(), session.client.tally.clone());
+        let (health, tally, head) = (session.health.clone(), session.client.tally.clone(), session.head.subscribe());
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let run = async move {
             tokio::select! {
@@ -67,7 +69,7 @@ impl Https {
             }
         };
         std::thread::Builder::new().name("https".into()).spawn(move || runtime.block_on(run))?;
-        Ok(Self { questions, health, tally, network, maintained_at: None })
+        Ok(Self { questions, health, tally, head, network, maintained_at: None })
     }
 }
 
@@ -92,6 +94,11 @@ impl Transport for Https {
 
     fn named_peer_answers(&self, _: Uptime) -> Option<bool> {
         Some(self.is_up())
+    }
+
+    fn knows_peers_releases(&self, wiring: &Wiring) -> bool {
+        let head = self.head.borrow();
+        head.iter().flat_map(|head| &head.releases).all(|entry| wiring.node().knows(entry.class, entry.version))
     }
 
     fn receive(&mut self, _: &mut Wiring, _: &mut Inbox) {}

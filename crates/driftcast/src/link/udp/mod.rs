@@ -361,6 +361,12 @@ impl Transport for Udp {
         self.named.iter().map(|named| named.sound(wiring, &mut self.table)).max()
     }
 
+    fn knows_peers_releases(&self, wiring: &Wiring) -> bool {
+        let peers = self.named.iter().filter_map(|named| named.peer(&self.table));
+        let mut answering = peers.filter(|peer| peer.is_answering(wiring.now.uptime));
+        answering.all(|peer| peer.link.is_some_and(|link| wiring.node().is_level_on(link)))
+    }
+
     fn receive(&mut self, wiring: &mut Wiring, inbox: &mut Inbox) {
         let Some(mut port) = self.port.take() else { return };
         self.receive_at(wiring, &mut port, inbox);

@@ -13,7 +13,7 @@ mod workers;
 
 use std::convert::Infallible;
 use std::os::fd::{AsFd, OwnedFd};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use hyper::header::{ALLOW, CONTENT_TYPE, HeaderValue};
@@ -56,6 +56,7 @@ struct Api {
     bundles: Bundles,
     health: Workers,
     status: Workers,
+    start: Mutex<ready::CatchUp>,
     connections: watch::Sender<usize>,
 }
 
@@ -84,7 +85,7 @@ impl Client {
 pub async fn serve(listener: TcpListener, device: Device, memory_bytes: u64) {
     let (bundles, connections) = (Bundles::new(device.clone(), memory_bytes), watch::Sender::new(0));
     let [health, status] = [(); 2].map(|()| Workers::new(1, ANSWER_LIMIT));
-    let api = Arc::new(Api { device, bundles, health, status, connections });
+    let api = Arc::new(Api { device, bundles, health, status, start: Mutex::default(), connections });
     loop {
         let Ok((stream, _)) = listener.accept().await else {
             // Out of descriptors or memory: trying again at once would spin.
@@ -146,7 +147,7 @@ async fn route(request: Parts, api: &Api, client: &Client) -> Reply {
     let reply = match (path, path.strip_prefix("/bundles/")) {
         (_, Some(class)) => api.bundles.reply(class, &request.headers, client).await,
         ("/health", _) => api.health.run(move || probe.with_node(|_, _| text(StatusCode::OK, "ok"))).await,
-        ("/ready", _) => ready::check(probe, &api.health).await.map(|()| text(StatusCode::OK, "ok")),
+        ("/ready", _) => ready::check(probe, &api.health, &api.start).await.map(|()| text(StatusCode::OK, "ok")),
         ("/status", _) => api.status.run(move || json(&overview()?)).await,
         ("/metrics", _) => {
             let page = move || Ok(metrics::render(&overview()?, probe.coverage()?.as_ref())?);

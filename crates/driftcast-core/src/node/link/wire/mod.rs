@@ -236,6 +236,11 @@ impl Peer {
         self.theirs.is_some_and(|(_, at)| is_recent(at) && self.unanswered < 8).into()
     }
 
+    /// Whether the peer's last advert showed the releases that this end knew then, or knows by now.
+    pub fn knows_the_same(&self, digest: [u8; 4]) -> bool {
+        self.is_consistent || self.differing_digest == Some(digest)
+    }
+
     /// Ends a silence with a report that asks for a reply, so that the peer says what it holds by now.
     pub fn ask_for_report(&mut self, now: Uptime) {
         if now.since(self.reported_at) >= self.timers.timing.patience_us() {
