@@ -277,6 +277,10 @@ fn refuse_superseded(
     decision: &Decision,
     seen: &History,
 ) -> Result<()> {
+    // A version says exactly what its operator had seen, and has been checked.
+    if matches!(machine.consent.origin, guard::edits::Origin::Versions(_)) {
+        return Ok(());
+    }
     let history = if decision.urgent { &void::history_without(ledger, class) } else { ledger.state.history(class) };
     if history.unseen(seen, decision.urgent).is_some() {
         // A decision for the same bundle is not undone. It may be this command's own, from a run that was killed.
@@ -333,6 +337,7 @@ pub(crate) fn rehearse(
         return Ok(standing.record);
     }
     let basis = basis(machine, &ledger, class, signer, decision, decision.now, None)?;
+    guard::edits::refuse_reversal(machine, &ledger, class, &decision.content)?;
     let shelf = Shelf::open(&machine.stores, &basis.trust, class, basis.entry.as_ref())?;
     let (body, _, built) = build(machine, &basis, &shelf, &decision.content, progress)?;
     authorise(machine, &ledger, Intent::Decision(decision), &body)?;

@@ -5,6 +5,7 @@ mod approvers;
 mod audit;
 mod capsules;
 mod conflicts;
+mod edits;
 mod evidence;
 mod fixture;
 mod forgotten;
