@@ -59,11 +59,6 @@ pub enum IssuerError {
     )]
     NoPanel(ClassName),
     #[error(
-        "{0} needs its panel, which an earlier Driftcast left out of the newest root; run `driftcast issuer rotate`, \
-         which brings the panel back, and then pass --propose"
-    )]
-    LostPanel(ClassName),
-    #[error(
         "the root lets no key sign {0}, since a fleet with approvers lists its classes. Add it with `driftcast issuer \
          rotate` and --allow-class {0}, or --panel FILE={0}"
     )]
@@ -74,11 +69,6 @@ pub enum IssuerError {
         "{0} is a panel's key, so no delegate or root holder can sign with it. To give the panel a class, use --panel"
     )]
     PanelsKey(String),
-    #[error(
-        "an earlier program proposed this root, so it would let one key sign the classes that need approvers. Propose it \
-         again with this one"
-    )]
-    DropsPanels,
     #[error("{class} was not published: {cause}")]
     StaleRelease { class: ClassName, cause: &'static str },
     #[error("nothing was signed for {0}: {1}")]

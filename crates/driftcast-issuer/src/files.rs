@@ -12,11 +12,8 @@ use crate::error::At;
 use crate::{IssuerError, Result};
 
 const JSON_FORMAT: u32 = 1;
-/// The format of the state, the spare and the files that they name.
-pub const STATE_FORMAT: u32 = 4;
-/// The same, for a state in which the issuer has a rollout. An earlier program must refuse that, since it would sign
-/// versions that the devices with the staged bundle do not take.
-pub const ROLLOUT_STATE_FORMAT: u32 = 5;
+/// The format of the state, the spare and the files that they name. Formats 3 and 4 have the same shape.
+const STATE_FORMAT: u32 = 5;
 
 /// The places of an issuer's files on one machine.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -124,11 +121,7 @@ impl<T> Found<T> {
 
 /// JSON under a checksum and a format number.
 pub(crate) fn encode(value: &impl Serialize) -> Bytes {
-    encode_as(STATE_FORMAT, value)
-}
-
-pub(crate) fn encode_as(format: u32, value: &impl Serialize) -> Bytes {
-    sealed::seal_as(format, &serde_json::to_vec(value).expect("our types always serialise"))
+    sealed::seal_as(STATE_FORMAT, &serde_json::to_vec(value).expect("our types always serialise"))
 }
 
 /// `Old` is the file's shape in format 2. What is intact and cannot be understood is an error, since it must not be
@@ -142,7 +135,7 @@ where
         None => return Ok(Found::Nothing),
         Some((1, body)) => return Ok(Found::Format1(body)),
         Some((2, body)) => serde_json::from_slice::<Old>(&body).map(T::from),
-        Some((3 | STATE_FORMAT | ROLLOUT_STATE_FORMAT, body)) => serde_json::from_slice(&body),
+        Some((3..=STATE_FORMAT, body)) => serde_json::from_slice(&body),
         Some((format, _)) => return Err(IssuerError::UnknownFormat { path: path.into(), format }),
     };
     Ok(Found::Intact(parsed.map_err(|_| StoreError::UnknownContents { path: path.into() })?))

@@ -77,7 +77,7 @@ pub use build::{Memory, layout};
 pub use clock::Moment;
 pub use error::IssuerError;
 pub use feed::{Feed, HEARTBEAT_PERIOD_US, Heard, RETRY_US, relay_config};
-pub use files::{Paths, ROLLOUT_STATE_FORMAT, STATE_FORMAT};
+pub use files::Paths;
 pub use issuer::Issuer;
 pub use naming::DecisionName;
 pub use outbox::{Cursor, Export};

@@ -5,8 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Head, Heartbeat, Holder, Kind, PublicKey, Release, ReleaseKey, RootBody, RootDraft, SecretKey, Signer, Statement,
-    StatementError,
+    Head, Heartbeat, Kind, Release, ReleaseKey, RootBody, RootDraft, SecretKey, Signer, Statement, StatementError,
 };
 use crate::Version;
 
@@ -149,36 +148,8 @@ impl Trust {
         self.root_at(release.version.epoch()).ok()?.release_keys.get(usize::from(release.statement().head().signer))
     }
 
-    /// Who held a key of the newest root when a root first listed it. A program that knows no panels takes every key with
-    /// a list of classes for a delegate's, and so does a root that it makes.
-    pub fn first_holder<'a>(&'a self, listed: &'a ReleaseKey) -> &'a Holder {
-        &self.bodies.iter().flat_map(|root| &root.release_keys).find(|it| it.key == listed.key).unwrap_or(listed).holder
-    }
-
-    /// Whether a program that knows no panels made the newest root, which then lets one key sign the classes that had a
-    /// panel.
-    pub fn has_lost_panels(&self) -> bool {
-        self.loses_panels_by(self.root())
-    }
-
-    /// [`Self::has_lost_panels`], for a root that is only proposed.
-    pub fn loses_panels_by(&self, root: &RootBody) -> bool {
-        root.release_keys.iter().any(|it| self.is_lost_panel(it))
-    }
-
-    /// The key of the panel that has `class`, if `root` lists that as a delegate's. No other key counts for the class,
-    /// since nobody asked to end the panel.
-    pub fn lost_panel_of(&self, root: &RootBody, class: &str) -> Option<PublicKey> {
-        root.release_keys.iter().find(|it| it.allows_name(class) && self.is_lost_panel(it)).map(|it| it.key)
-    }
-
-    fn is_lost_panel(&self, listed: &ReleaseKey) -> bool {
-        listed.is_delegated() && matches!(self.first_holder(listed), Holder::Panel(_))
-    }
-
     /// Whether a release still counts under the newest root. One of an older epoch does if every later root lists its
     /// key for its class and asks for no harder stamp. So a rotation does not silence a delegate that it keeps.
-    /// In a class with a [lost panel](Self::lost_panel_of), only that panel's releases count.
     pub fn upholds(&self, release: &Release) -> bool {
         self.upholds_signer(release.version.epoch(), release.statement().head().signer, release.class.as_str())
     }
@@ -187,9 +158,6 @@ impl Trust {
     pub fn upholds_signer(&self, epoch: u32, signer: u8, class: &str) -> bool {
         let Some([own, later @ ..]) = self.bodies.get((epoch as usize).wrapping_sub(1)..) else { return false };
         let key = own.release_keys.get(usize::from(signer)).map(|listed| listed.key);
-        if self.lost_panel_of(own, class).is_some_and(|panel| Some(panel) != key) {
-            return false;
-        }
         later.iter().rev().all(|root| {
             let mut keys = root.release_keys.iter();
             root.stamp_bits <= own.stamp_bits && keys.any(|listed| Some(listed.key) == key && listed.allows_name(class))

@@ -62,10 +62,9 @@ pub enum ApprovalError {
     #[error("it has enough approvers, and waits for {}. If they cannot finish, pass --restart", .0.join(", "))]
     Full(Vec<String>),
     #[error(
-        "an earlier program wrote it last, and that cannot take a sealed approval. Upgrade the issuer and the approvers \
-         before you, and propose again. Or pass --unsealed, which can let whoever has the file deliver it without `submit`"
+        "it is not sealed to the issuer, as after a Driftcast from before 0.2.0, so anybody could deliver it. Propose it again"
     )]
-    TakesNoSeal,
+    Unsealed,
     #[error("it came back with your approval from another run of this command; run the command again")]
     OtherRun,
     #[error("the approvers' parts do not fit together ({0}); start again")]

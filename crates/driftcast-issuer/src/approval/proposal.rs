@@ -164,7 +164,7 @@ impl ReleaseProposal {
         let (head, payloads): (&[u8], [Option<Payload>; MAX_PAYLOADS]) = decode(&body)?;
         require(head.len() <= MAX_TERMS_BYTES, "it has over 8 MB besides its payloads")?;
         let ((terms, tally), rest): ((Terms, Tally), _) = decode_extended(head)?;
-        let (stand_in, sealed) = rest.ok_or(ApprovalError::TakesNoSeal)?;
+        let (stand_in, sealed) = rest.ok_or(ApprovalError::Unsealed)?;
         let proposal = Self::new(terms, payloads.into_iter().flatten().collect(), stand_in)?;
         let proposal = Self { tally: tally.with_sealed(sealed), ..proposal };
         proposal.check_parts(&proposal.tally)?;
@@ -173,7 +173,7 @@ impl ReleaseProposal {
 
     pub(super) fn check_parts(&self, tally @ Tally { parts, .. }: &Tally) -> Result<()> {
         if tally.has_open_part() {
-            return Err(ApprovalError::TakesNoSeal);
+            return Err(ApprovalError::Unsealed);
         }
         require(parts.len() <= self.release.panel().threshold.into(), "it has more approvals than it needs")?;
         for (place, Part { approval, .. }) in parts {

@@ -60,7 +60,7 @@ pub struct History {
     /// The [`Lineage::urgent_issued`] of those releases whose statements are kept. It is read from them, and not stored.
     #[serde(skip)]
     pub urgent_dates: BTreeMap<Mark, Timestamp>,
-    /// The releases that have a rollout. They are stored beside the rest, where earlier programs pass them over.
+    /// The releases that have a rollout. They are stored beside the rest, whose packed form is older.
     #[serde(skip)]
     pub staged: BTreeMap<Mark, Staged>,
 }

@@ -1,7 +1,7 @@
 //! The one check that every finished release passes, before it is signed, rehearsed, proposed or submitted. No release
 //! undoes a revocation or changes a rollout unless the operator chose that.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use driftcast_format::statement::{Release, ReleaseBody};
 use driftcast_format::{ClassName, Timestamp, Version};
@@ -22,8 +22,6 @@ pub struct Consent {
     pub undo: Vec<Version>,
     /// Whether an urgent rollback or halt may also undo a revocation that this machine has not heard of.
     pub unheard: bool,
-    /// Whether every machine of the shared store can read a rollout, whatever the log suggests.
-    pub all_upgraded: bool,
     /// What a published file was made from, and so what it may replace.
     pub origin: crate::Origin,
 }
@@ -102,9 +100,6 @@ fn check_content(machine: &Machine, ledger: &Ledger, decision: &Decision, body: 
         Content::Named(name) => return check_rollback(machine, ledger, name.version(), decision, body),
         Content::General => return check_unheard(machine, ledger, &body.class, decision, false),
         Content::Bundle(_) | Content::Staged(..) if halts_unasked(ledger, body) => Some(RolloutRefusal::WouldHalt),
-        Content::Staged(..) if body.rollout.is_some() => {
-            earlier_writer(machine, ledger)?.map(RolloutRefusal::EarlierProgram)
-        }
         Content::Bundle(_)
         | Content::Staged(..)
         | Content::Promotion(_)
@@ -202,19 +197,4 @@ fn halts_unasked(ledger: &Ledger, body: &ReleaseBody) -> bool {
             && !schedule::has_lapsed(ledger, present, body.issued)
     };
     body.urgent != body.version && body.rollout.is_none() && ledger.winner(&body.class).is_some_and(is_general)
-}
-
-/// Another machine whose last line in the log is from a program that cannot read a state with a rollout. It could then
-/// revoke nothing, in any class. The operator has answered for the lines before the last rollout.
-fn earlier_writer(machine: &Machine, Ledger { state, .. }: &Ledger) -> Result<Option<String>> {
-    if machine.stores.remote.is_none() || machine.consent.all_upgraded || state.has_rollout() {
-        return Ok(None);
-    }
-    let mut is_earlier = BTreeMap::new();
-    for line in state.log.lines_back_to(&machine.stores, |line| line.record.rollout.is_some())? {
-        if let Some(name) = line.record.machine.filter(|name| machine.name.as_ref() != Some(name)) {
-            is_earlier.entry(name).or_insert(line.attestation.is_none());
-        }
-    }
-    Ok(is_earlier.into_iter().find(|(_, is_earlier)| *is_earlier).map(|(name, _)| name))
 }

@@ -91,11 +91,6 @@ pub enum RolloutRefusal {
          the rollout, or this issuer lacks the bundle's files. To halt it, pass --urgent"
     )]
     WouldHalt,
-    #[error(
-        "{0:?} last wrote to the bucket with an earlier Driftcast, which can publish nothing during a rollout, not \
-         even a revocation. Once every machine is upgraded or out of use, pass --all-upgraded"
-    )]
-    EarlierProgram(String),
 }
 
 /// What must be signed for a decision.

@@ -86,8 +86,7 @@ impl Record {
         }
     }
 
-    /// The record of a line that has no release. Earlier programs ask every line for a class and a version, and no
-    /// release has this version.
+    /// The record of a line that has no release. Every line has a class and a version, and no release has this version.
     pub(crate) fn of_epoch(epoch: u32, issued: Timestamp, key: Option<PublicKey>, machine: Option<&str>) -> Self {
         Self {
             class: "root".parse().expect("this is a class name"),
@@ -171,8 +170,8 @@ pub(crate) fn page_hash(page: &str, lines: &[LineHash]) -> LineHash {
     Hex(hash::cut(&[b"driftcast page\0", &encoding::encode(&(page, lines))]))
 }
 
-/// An earlier program drops every field that it does not know, whenever it writes the catalog, a spare or a page. It
-/// keeps the machine's name as it is, so an attestation and its statement are stored behind that.
+/// An attestation and its statement are stored behind the machine's name. They cannot have fields of their own while
+/// 0.2.0 may share the bucket, since that drops every field that it does not know.
 #[derive(Serialize, Deserialize)]
 struct Stored {
     #[serde(flatten)]

@@ -111,21 +111,6 @@ impl Log {
         Ok(self.after(self.read_pages(stores).into_iter().collect::<Result<Vec<_>>>()?))
     }
 
-    /// The lines after the last that `is_end`, newest first. A page that is lost or damaged is left out.
-    pub fn lines_back_to(&self, stores: &Stores, is_end: impl Fn(&Line) -> bool) -> Result<Vec<Line>> {
-        let pages = if self.recent.iter().any(&is_end) { Vec::new() } else { self.read_pages(stores) };
-        let mut lines = Vec::new();
-        for page in pages.into_iter().chain([Ok(Some(self.recent.clone()))]).rev() {
-            for line in page?.into_iter().flatten().rev() {
-                if is_end(&line) {
-                    return Ok(lines);
-                }
-                lines.push(line);
-            }
-        }
-        Ok(lines)
-    }
-
     /// The records that can be read now, and whether those are all.
     pub fn read_within_reach(&self, stores: &Stores) -> (Vec<Record>, bool) {
         let pages = self.read_pages(stores);

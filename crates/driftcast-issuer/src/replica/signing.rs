@@ -20,9 +20,6 @@ use crate::{IssuerError, Result};
 
 pub(crate) fn release_key(machine: &Machine, trust: &Trust, class: &ClassName) -> Result<Key> {
     let root = trust.root();
-    if trust.lost_panel_of(root, class.as_str()).is_some() {
-        return Err(IssuerError::LostPanel(class.clone()));
-    }
     if let Some((.., panel)) = root.panel_of(class) {
         return Err(IssuerError::NeedsApproval { class: class.clone(), threshold: panel.threshold });
     }
@@ -155,12 +152,7 @@ impl<'a> Repeater<'a> {
                 self.repeat(state, &ledger.trust, (&ledger, Intent::Renewal(own)), &body, &entry.files)
             };
             match sign_both() {
-                Err(
-                    IssuerError::NoKey { .. }
-                    | IssuerError::NeedsApproval { .. }
-                    | IssuerError::LostPanel(_)
-                    | IssuerError::UnlistedClass(_),
-                ) => {}
+                Err(IssuerError::NoKey { .. } | IssuerError::NeedsApproval { .. } | IssuerError::UnlistedClass(_)) => {}
                 record => records.push(record?),
             }
         }

@@ -109,6 +109,6 @@ impl Drop for Draft<'_> {
 
 fn stage(disk: &dyn Disk, temp: &Path, state: &State, address: Option<String>) -> io::Result<()> {
     disk.write(temp, Default::default(), Access::Public)?;
-    disk.append(temp, files::encode_as(state.format(), &File { identity: disk.identity(temp)?, address, state }))?;
+    disk.append(temp, files::encode(&File { identity: disk.identity(temp)?, address, state }))?;
     disk.sync_file(temp)
 }

@@ -19,7 +19,7 @@ use super::strays::{self, Logs};
 use super::suspicion::{self, Suspicions};
 use super::twins::TwinRoots;
 use super::unchecked::Unchecked;
-use crate::files::{self, ROLLOUT_STATE_FORMAT, STATE_FORMAT};
+use crate::files;
 use crate::history::{History, Lanes, Mark, Source, Staged};
 
 /// The number under which each of a class's files was saved, by its name without the number.
@@ -39,7 +39,7 @@ pub(crate) struct State {
     /// The revocations in which the operator did not ask to overrule what the log may lack.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub plain_revocations: BTreeSet<u32>,
-    /// Those in which the operator did. Earlier programs drop both lists, so a revocation may be in neither.
+    /// Those in which the operator did. A revocation from before 0.2.0 is in neither list.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub overruling_revocations: BTreeSet<u32>,
     /// The revocations that a machine of a shared store has proposed, and that had to wait for signatures.
@@ -50,7 +50,7 @@ pub(crate) struct State {
     pub withdrawn_revocations: BTreeSet<Announcement>,
     /// The epochs for which two different roots are known.
     pub twins: BTreeSet<u32>,
-    /// The twin roots themselves, as far as they are known. Earlier programs kept only their epochs.
+    /// The twin roots themselves, as far as they are known. An old state has only their epochs.
     #[serde(default)]
     pub twin_roots: TwinRoots,
     #[serde(default)]
@@ -183,18 +183,7 @@ impl Class {
 impl State {
     /// As the store's head has it.
     pub fn to_bytes(&self) -> Bytes {
-        files::encode_as(self.format(), self)
-    }
-
-    pub fn format(&self) -> u32 {
-        if self.has_rollout() { ROLLOUT_STATE_FORMAT } else { STATE_FORMAT }
-    }
-
-    /// Whether one of the log's live releases has a rollout.
-    pub fn has_rollout(&self) -> bool {
-        self.classes
-            .iter()
-            .any(|(name, class)| self.stocked(name).any(|it| class.history.staged.contains_key(&it.mark)))
+        files::encode(self)
     }
 
     /// The union of two replicas, or `None` if they belong to different fleets. `stores` is read only for the log's

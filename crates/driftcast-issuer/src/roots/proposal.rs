@@ -195,12 +195,6 @@ impl Proposal {
         Ok(self.branches()?.iter().any(|branch| self.lists(branch, key)))
     }
 
-    /// Refuses a root from a program that knows no panels, if the fleet has one.
-    pub fn check_panels(&self) -> Result<()> {
-        let drops_them = self.old()?.is_some_and(|old| old.loses_panels_by(self.body()));
-        if drops_them { Err(IssuerError::DropsPanels) } else { Ok(()) }
-    }
-
     /// Adds signatures. If they are the last needed, and one of `keys` is an old root key, it seals the root.
     pub fn sign(&mut self, keys: &[Key]) -> Result<()> {
         let (branches, sealers) = (self.branches()?, self.sealers()?);

@@ -70,11 +70,7 @@ fn others(trust: &Trust, twins: &[Trust], change: &Change) -> Vec<ReleaseKey> {
         let is_redefined = change.delegate.iter().any(|listed| listed.key == old.key);
         old.holder != Holder::Issuer && !change.remove.contains(&old.key) && !is_redefined
     };
-    let mut present = trust.root().release_keys.clone();
-    for listed in present.iter_mut().filter(|_| trust.has_lost_panels()) {
-        listed.holder = trust.first_holder(listed).clone();
-    }
-    let (old, mut others) = (Vec::from_iter(forgotten.chain(&present)), Vec::<ReleaseKey>::new());
+    let (old, mut others) = (Vec::from_iter(forgotten.chain(&trust.root().release_keys)), Vec::<ReleaseKey>::new());
     let named = Vec::from_iter(change.delegate.iter().map(|listed| with_kept_classes(listed, &old, change)));
     for listed in old.into_iter().filter(stays).chain(&named) {
         for earlier in others.iter_mut().filter(|earlier| earlier.panel().and(listed.panel()).is_some()) {

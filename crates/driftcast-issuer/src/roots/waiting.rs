@@ -111,7 +111,7 @@ pub(super) fn check_signed(machine: &Machine, ledger: &Ledger, next: &Proposal) 
     check(machine, ledger, next)
 }
 
-/// Whether the revocation `one` was asked for after `other`. An earlier program proposes one without renewing the copy.
+/// Whether the revocation `one` was asked for after `other`. A command that is killed may not have renewed the copy.
 /// Dates alone do not show it, since clocks step back, but a revocation replaces only one that does no more.
 fn follows(one: &Proposal, other: &Proposal) -> bool {
     let does_more = flags_beyond(one, other).next().is_some();

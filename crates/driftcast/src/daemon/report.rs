@@ -96,9 +96,6 @@ pub struct IssuerReport {
     pub conflicts: usize,
     /// How many classes wait for the operator.
     pub classes_in_doubt: usize,
-    /// The newest format of the issuer's state that the daemon can read. Earlier programs do not say.
-    #[serde(default)]
-    pub state_format: u32,
     /// Whether the daemon has heard something that would fail `issuer status`, and cannot record it.
     #[serde(default)]
     pub unrecorded_alarm: bool,

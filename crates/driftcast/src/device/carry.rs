@@ -185,7 +185,7 @@ fn take_all(
             return Ok((report, status));
         }
         wanted_before = wanted;
-        // The daemon of an earlier release does not know this request.
+        // If this fails, the next offer shows what is still wanted.
         let _ = control::call(&place.data, Request::ScrubAndWait, PATIENCE);
         status = take_in(place, terms, source, parcel)?.1;
     }

@@ -17,7 +17,7 @@ use driftcast_store::RealDisk;
 
 use super::approvers::ProposalFile;
 use super::rollout::{self, StageArgs, TermsArgs};
-use super::{NoteArgs, Reach, departure, list, now, print_done, run, status, ways_back};
+use super::{NoteArgs, Reach, departure, list, now, print_done, status, ways_back};
 use crate::files;
 use crate::process::BEGAN;
 
@@ -90,9 +90,6 @@ impl DecisionArgs {
              rotate` first, or if it never was, publish a file with --urgent in place of --unheard"
         );
         let content = content()?;
-        if matches!(content, Content::Staged(..)) {
-            run::require_rollouts(issuer)?;
-        }
         let urgent = self.urgent || (self.unheard && start.as_ref().is_some_and(Start::is_blind));
         let decision = Decision { content, urgent, now };
         let progress = |stage| {
@@ -124,7 +121,7 @@ impl DecisionArgs {
         };
         let publication = issuer.decide(start, &decision, &progress)?;
         self.was_unchanged.set(!publication.is_new);
-        Ok(Some(announce(issuer, publication)))
+        Ok(Some(announce(publication)))
     }
 
     fn report(&self, issuer: &Issuer, record: Option<Record>, kind: LineKind) -> Result<()> {
@@ -246,7 +243,7 @@ impl SubmitArgs {
             while self.wait && proposal.approved().is_err() {
                 proposal = file.next_copy_of(&proposal);
             }
-            let record = announce(issuer, issuer.submit(file.named(proposal.approved())?)?);
+            let record = announce(issuer.submit(file.named(proposal.approved())?)?);
             eprintln!("approved by {}", proposal.approvers().join(", "));
             let note = Some(proposal.note()).filter(|note| !note.is_empty()).map(str::parse).transpose()?;
             let (kind, approvers) = (proposal.kind(), proposal.approvers());
@@ -294,10 +291,6 @@ pub struct PublishArgs {
     #[command(flatten)]
     terms: TermsArgs,
 
-    /// Stage or schedule it although the log shows a machine with an earlier Driftcast, since that is upgraded or gone
-    #[arg(long)]
-    all_upgraded: bool,
-
     /// Sign the content of a gzip file, and not the file itself
     #[arg(long)]
     decompress: bool,
@@ -317,8 +310,7 @@ pub struct PublishArgs {
 
 impl PublishArgs {
     pub fn run(self) -> Result<()> {
-        let consent = Consent { all_upgraded: self.all_upgraded, ..Consent::default() };
-        self.decision.with_issuer(consent, |issuer| self.publish(issuer))
+        self.decision.with_issuer(Consent::default(), |issuer| self.publish(issuer))
     }
 
     fn publish(&self, issuer: &Issuer) -> Result<()> {
@@ -384,7 +376,7 @@ impl PublishArgs {
 }
 
 /// Tells the operator what a publication has replaced.
-fn announce(issuer: &Issuer, publication: Publication) -> Record {
+fn announce(publication: Publication) -> Record {
     wait_for_clock(publication.release.top_version());
     if let Some(change) = publication.ends.map(|old| rollout::describe_change(&old, &publication.record)) {
         eprintln!("note: {change}");
@@ -407,7 +399,6 @@ fn announce(issuer: &Issuer, publication: Publication) -> Record {
     if let Some(trouble) = publication.trouble {
         eprintln!("warning: the release stands, but the issuer's files could not be tidied: {trouble}");
     }
-    run::warn_if_outdated(issuer);
     publication.record
 }
 

@@ -15,9 +15,7 @@ use driftcast_store::RealDisk;
 
 use super::approvers::panel_key;
 use super::status::{describe_decision, describe_root, describe_stranded};
-use super::{
-    CustodyArgs, LOST_OUTPUT, NoteArgs, Place, Reach, class_list, entropy, list, now, public_key, read_keys, run,
-};
+use super::{CustodyArgs, LOST_OUTPUT, NoteArgs, Place, Reach, class_list, entropy, list, now, public_key, read_keys};
 
 #[derive(Debug, Args)]
 pub struct RotateArgs {
@@ -299,7 +297,6 @@ impl SignArgs {
         if proposal.overrules() {
             writeln!(stdout(), "it overrules whatever the old keys signed elsewhere")?;
         }
-        proposal.check_panels()?;
         for (path, key) in self.key.iter().zip(&keys) {
             ensure!(proposal.wants(key)?, "{} is not one of the old or new root keys", keys::shown(path));
         }
@@ -350,7 +347,6 @@ impl AcceptArgs {
         self.reach.with_issuer(|issuer| {
             let (issuer, proposal) = (&self.note.on(issuer), Proposal::read(&RealDisk, &self.proposal)?);
             ensure!(proposal.revokes() || !self.reach.without_store, "only a revocation can do without the store");
-            proposal.check_panels()?;
             accept(&if proposal.revokes() { despite_store(issuer) } else { issuer.clone() }, &proposal, self.unheard)
         })
     }
@@ -363,7 +359,6 @@ fn put_in_force(issuer: &Issuer, proposal: &Proposal, unheard: bool) -> Result<R
 fn accept(issuer: &Issuer, proposal: &Proposal, unheard: bool) -> Result<()> {
     let (mut issuer, step) = (issuer.clone(), |issuer: &Issuer| put_in_force(issuer, proposal, unheard));
     let rotation = if proposal.revokes() { despite_refusal(&mut issuer, step) } else { step(&issuer) }?;
-    run::warn_if_outdated(&issuer);
     for branch in issuer.stranded().unwrap_or_default() {
         eprintln!("warning: {}", describe_stranded(branch.epoch()));
     }

@@ -9,16 +9,15 @@ use anyhow::Result;
 use clap::Args;
 use driftcast_core::node::Node;
 use driftcast_core::parcel::Parcel;
-use driftcast_issuer::{Feed, Heard, Issuer, IssuerError, ROLLOUT_STATE_FORMAT, STATE_FORMAT, relay_config};
+use driftcast_issuer::{Feed, Heard, IssuerError, relay_config};
 use driftcast_store::{RealDisk, Store, locked};
-use serde::Deserialize;
 use tracing::{info, warn};
 
 use super::Place;
 use super::status::{alarms, describe_losses, doubts, is_in_doubt, is_lost, is_suspect, note_lost};
 use super::watchdog::Watchdog;
 use crate::config::Rereader;
-use crate::daemon::control::{self, Request};
+use crate::daemon::control;
 use crate::daemon::{Clock, Handle, IssuerReport, Setup};
 use crate::link::{Direction, LinkArgs, LinkSpec};
 use crate::services::{ApiArgs, Served, hooks::HookArgs, refuse_changes};
@@ -36,8 +35,6 @@ const MEND_PERIOD: Duration = Duration::from_secs(3600);
 /// How long after the relay has refused a statement it is given everything again.
 const REFUSAL_PERIOD: Duration = Duration::from_secs(10);
 const HEARTBEAT_CHECK_PERIOD: Duration = Duration::from_secs(1);
-/// A daemon that is paused holds up a command for this long.
-const PATIENCE: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Args)]
 pub struct RunArgs {
@@ -121,38 +118,6 @@ impl RunArgs {
     }
 }
 
-/// For a command that has signed something which the daemon is to send.
-pub(super) fn warn_if_outdated(issuer: &Issuer) {
-    ask_daemon(issuer, PATIENCE).and_then(outdated).inspect(|trouble| eprintln!("warning: {trouble}"));
-}
-
-/// A daemon that cannot read a rollout would stop sending every class.
-pub(super) fn require_rollouts(issuer: &Issuer) -> Result<()> {
-    anyhow::ensure!(
-        ask_daemon(issuer, PATIENCE).is_none_or(|daemon| daemon.state_format >= ROLLOUT_STATE_FORMAT),
-        "`driftcast issuer run` is still an earlier program, which cannot send a staged or scheduled release. Restart it"
-    );
-    Ok(())
-}
-
-/// `None` if no daemon answers within `patience`.
-fn ask_daemon(issuer: &Issuer, patience: Duration) -> Option<IssuerReport> {
-    issuer_report(&control::call(&issuer.paths().relay().data, Request::Status, patience).ok()??)
-}
-
-pub(super) fn issuer_report(answer: &[u8]) -> Option<IssuerReport> {
-    // The rest of an earlier program's report may have another form.
-    let report = serde_json::from_slice::<serde_json::Value>(answer).ok()?;
-    IssuerReport::deserialize(&report["issuer"]).ok()
-}
-
-/// Why the daemon sends nothing, if it is of an earlier program.
-pub(super) fn outdated(daemon: IssuerReport) -> Option<String> {
-    let text =
-        "`driftcast issuer run` is still an earlier program, which cannot send what this one publishes. Restart it";
-    (daemon.state_format < STATE_FORMAT).then(|| text.into())
-}
-
 /// A full disk is left to `issuer status`, which finds that for itself, and knows whether a release is waiting.
 fn tell_of_failure(relay: &Handle, what: &str, error: Option<&IssuerError>) {
     let trouble = error.filter(|error| !error.is_full_disk()).map(|error| {
@@ -224,7 +189,7 @@ fn mend(feed: Arc<Feed>) -> Result<()> {
 /// Tells the issuer what its relay learns, the operator each new doubt about a class, and the metrics how things stand.
 fn listen(feed: Arc<Feed>, relay: Handle) -> Result<()> {
     let (events, mut told) = (relay.subscribe(), Vec::new());
-    let mut report = IssuerReport { state_format: ROLLOUT_STATE_FORMAT, ..IssuerReport::default() };
+    let mut report = IssuerReport::default();
     // Returns whether the issuer is waiting for a neighbour.
     let mut had_neighbour = false;
     let mut hear = move |feed: &Feed| -> Result<bool> {

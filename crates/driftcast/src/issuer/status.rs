@@ -182,25 +182,12 @@ pub(super) fn alarms(status: &Status) -> Vec<String> {
     });
     let stranded = status.stranded_epochs.iter().map(|epoch| describe_stranded(*epoch));
     let apart = status.is_apart.then(|| IssuerError::Apart.to_string());
-    let unguarded = status.trust.has_lost_panels().then(|| {
-        "an earlier program made the last root, so one key can sign the classes that need approvers, for devices \
-         that are not upgraded. Run `driftcast issuer rotate` with this one"
-            .to_owned()
-    });
     let passed = (status.unmet_revocation == Some(UnmetRevocation::Passed)).then(|| {
         "another root took the place of a revocation of keys that was waiting for signatures, so a thief's key or release \
          may stand. Check `driftcast issuer log`, and run `driftcast issuer revoke` again"
             .to_owned()
     });
-    apart
-        .into_iter()
-        .chain(passed)
-        .chain(unguarded)
-        .chain(twins)
-        .chain(stranded)
-        .chain(classes)
-        .chain(describe_theft(status))
-        .collect()
+    apart.into_iter().chain(passed).chain(twins).chain(stranded).chain(classes).chain(describe_theft(status)).collect()
 }
 
 pub(super) fn describe_stranded(epoch: u32) -> String {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use driftcast_core::statement::Holder;
 use driftcast_issuer::Issuer;
 
-use super::{held_keys, run};
+use super::held_keys;
 use crate::daemon::control::{self, Request};
 use crate::daemon::{IssuerReport, Report};
 
@@ -74,12 +74,9 @@ impl Troubles {
     }
 
     fn of(answer: &[u8]) -> Self {
-        let issuer = run::issuer_report(answer);
-        let unrecorded = issuer.filter(|daemon| daemon.unrecorded_alarm).map(describe_unrecorded);
-        let lasting = unrecorded.into_iter().chain(issuer.and_then(run::outdated)).collect();
-        let mut found = Self { issuer, lasting, ..Self::default() };
-        // The rest of an earlier program's report may have another form.
-        let Ok(report) = serde_json::from_slice::<Report>(answer) else { return found };
+        let Ok(report) = serde_json::from_slice::<Report>(answer) else { return Self::default() };
+        let unrecorded = report.issuer.filter(|daemon| daemon.unrecorded_alarm).map(describe_unrecorded);
+        let mut found = Self { issuer: report.issuer, lasting: Vec::from_iter(unrecorded), ..Self::default() };
         found.with_store = report.troubles;
         found.lasting.extend(report.refused_reload.map(|why| format!("the daemon keeps its old settings: {why}")));
         found.retried.extend(report.status.storage_trouble.map(|trouble| {

@@ -43,7 +43,7 @@ fn a_carrier_can_neither_put_in_a_key_nor_take_the_seal_off() {
     own[1..33].copy_from_slice(&rig.key().public().0);
     assert!(matches!(with_sealing(&proposal, &own), Err(ApprovalError::False(_))));
 
-    assert!(matches!(with_sealing(&proposal, &[]), Err(ApprovalError::TakesNoSeal)));
+    assert!(matches!(with_sealing(&proposal, &[]), Err(ApprovalError::Unsealed)));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use super::*;
 use driftcast_core::MAX_CLASSES;
 use driftcast_issuer::{Content, Decision, Proof, Standing};
-use driftcast_store::{Disk, sealed};
+use driftcast_store::Disk;
 
 #[test]
 fn each_step_clears_the_floors_of_all_before_it_although_the_clock_stands_still() {
@@ -118,19 +118,6 @@ fn the_log_proves_a_staged_bundle_after_its_line_has_gone_to_a_page() {
     assert!(audit.faults.is_empty() && audit.lines[1].proof == Proof::Proven);
     assert_eq!((staged.version, staged.sha256), (rollout.top_version(), rollout.staged().unwrap().sha256));
     assert_eq!((staged.stage.to_string(), staged.not_before_unix_ms), ("5%".into(), Some(DATE.unix_ms())));
-}
-
-#[test]
-fn the_state_has_a_format_that_earlier_programs_refuse_only_while_it_has_a_rollout() {
-    let (rig, [general, staged]) = (Rig::new(1), versions());
-    let stored = |path: &str| sealed::unseal(&rig.disk.peek(path.as_ref()).unwrap()).unwrap();
-    let formats = || ["/issuer/catalog", "/issuer.floor/issuer-a"].map(|path| stored(path).0);
-    rig.publish("list", &general);
-    assert!(formats() == [4; 2] && !str::from_utf8(&stored("/issuer/catalog").1).unwrap().contains("\"staged\""));
-    stage(&rig, &staged, "5%", None).unwrap();
-    assert_eq!(formats(), [5; 2]);
-    halt(&rig).unwrap();
-    assert_eq!(formats(), [4; 2]);
 }
 
 #[test]
