@@ -113,3 +113,22 @@ An earlier listener that stays tuned in at 5% loss needs these seconds for every
 | 64 of 1.5 KB | 4,350 | 570 |
 
 So it is still worse off in the last three. A beam cannot know the loss, and at 20% lanes alone are near their limit in the first of them, and fail in the others.
+
+## Taking the lanes out again
+
+A fleet now mixes only with 0.2.0, whose listeners read the fountain. So the lanes of the changes that it carries have no minimum shares, and no large fountain is held back for
+their sake. What the promised shares leave goes to haste, and then to revocations' own lanes. Three constants and four of the six wishes went.
+
+| Case, and C99 of revocations on seeds 1, 2 and 3 | With the lanes | Without |
+|---|---|---|
+| `sat-classes` | 96, 89, 94 | 84, 72, 88 |
+
+Both open bugs of the lanes are gone. At 20% loss, no truck of 60 lacks one of 40 classes of 1.4 KB after ten stays of a minute. The other bug concerned only listeners of 3f2bd40.
+The tests in `fountain_shares` that dropped the fountain's frames now hear them, and `plain_lanes_bring_every_release_in_the_end_beside_a_full_fountain` was deleted.
+A real listener of 0.2.0 had all 44 changes of `fountain_starves_earlier_listener` after 190 frames, of which 172 were the fountain's.
+
+Two things stay:
+
+- **The plain lane's turn beside a capsule.** Without it, `sat-patch` took 10.4, 10.8 and 11.0 s, against 11.0, 11.3 and 12.1, and `sat-feed` was the same. But a test of newcomers
+  then failed. On nine more seeds that test was no worse without the turn, so it [passes by chance](bugs/beam-newcomer-starts-again.md). The turn can go once that bug is fixed.
+- **`capsules=off`.** A config of 0.2.0 may have it, and it costs three conditions.

@@ -45,6 +45,9 @@ he drew 8 to 11 frames of symbols from 0.2.0 with one request after the first ec
 The offer stays for trucks of 0.2.0, and for ends that name each other. A new wire of 0.2.0 loses its greeting. A gateway with rows calls it with the first reply, which costs
 one round trip. On other links it waits for its own retry, or its second keepalive after 4 s.
 
+An end that has taken a word, and then gets a keepalive without it, counts its own word as only offered again. Otherwise two ends that name each other, and have taken
+different words, would swap them whenever their keepalives crossed. We found that by reading. It mattered less while such ends still took each other's unsealed frames.
+
 A truck that is about to greet sends the usual echo whatever its limits are. A gateway calls any other sealed guest to learn its limits, which the greeting states anyway.
 
 The change also ended [a stall of wires with a long round trip](bugs/long-round-trip-stalls-a-new-wire.md), which we had not expected.
@@ -73,5 +76,5 @@ These scripts tested only what was deleted, or ran an older program:
 
 - A blind guess passes once in 2^28 tries, or 2^24 for a keepalive. The forger does not learn which one passed.
 - A forger can fill a truck's bill with his own bytes, and the budget counts those that look like the peer's statements or symbols.
-- A forged poll in the first round trip of a truck of 0.2.0 adds one to the count of peers that are too old.
+- A forged poll in a wire's first round trip can add one to the count of peers that are too old.
 - The word outlasts a change of the truck's port or address, so a listener at the gateway can tell that both are one truck.

@@ -124,7 +124,7 @@ pub fn can_give(view: View<'_>, id: ClassId) -> bool {
 }
 
 /// The releases that a neighbour may have if it says that it can give this version of a class. A staged release is among
-/// them, although a program that knows no rollouts says the same and has none of it.
+/// them.
 pub fn given(view: View<'_>, (id, version): (ClassId, Version)) -> impl Iterator<Item = &Release> {
     let releases = view.catalog.classes.get(&id).into_iter().flat_map(Class::releases);
     releases.filter(move |release| version_on_air(release) <= version)

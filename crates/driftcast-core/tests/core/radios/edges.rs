@@ -51,7 +51,7 @@ fn one_frame_of_an_answer_brings_the_whole_revocation() {
 }
 
 #[test]
-fn a_capsule_does_not_stand_for_the_answer_that_an_earlier_program_needs() {
+fn a_capsule_does_not_stand_for_the_answer_to_a_neighbour_that_may_not_open_it() {
     let mut signer = Signer::new(1400, 4);
     let [old, new] = lists(&mut signer);
     let advert = |held| frames(&mut holding(&signer, 2, radio(1400), [held]), 500).remove(0);
