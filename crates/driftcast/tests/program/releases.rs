@@ -24,7 +24,7 @@ impl Upgraded {
         let device = Device { data: dir.path().join("data"), trust: dir.path().join("issuer/trust.json") };
         let upgraded = Self { dir, device };
         upgraded.run("issuer resume issuer --keep-rollouts");
-        upgraded.run("device adopt data");
+        upgraded.run("device adopt data --never-restored");
         upgraded
     }
 
