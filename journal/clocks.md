@@ -145,3 +145,14 @@ before the proven time narrows that to the time off, and has replaced the rule o
 
 **Runs that look alike do not force an age that is too low.** The first option gives an age that is too high in one run, and the second gives none. Both keep the promise.
 So what remains is a choice, which favours a device whose fast clock is set right by hand. By reasoning, a relay that replays heartbeats two days late can also take the issuer's part in the first run.
+
+### The choice that was made in the end
+
+A wrong age is a wrong answer, and an unknown one is not, so the second option is now built. A step back of over a day is still believed once heartbeats keep pace with it, because a device without its
+floor would otherwise wait for as long as its clock was fast. But the clock then counts as `unknown`, across restarts and boots, until a time service confirms it.
+`two_clocks_that_go_back_alike_after_days_off_give_no_time` gave a time that was two days early, and now gives none.
+
+Time that the device itself added at a boot, because its two clocks disagreed, can still be taken away without that mark. A clock that has stopped and is set again starts afresh, as any such clock does.
+
+Exempting steps of over a year was considered, since it would have spared a hardware clock that once read decades ahead. It lost because the two runs are the same at any size.
+The price is that such a device, if it is set by hand and never meets a time service, fails `--max-age` for good.

@@ -65,7 +65,7 @@ impl Overview {
         let mut problems = Vec::new();
         problems.extend(match status.clock {
             ClockTrust::Unknown => {
-                Some("the clock has not been set since it stopped or went back, so ages are unknown".into())
+                Some("the clock has stopped or gone back, so ages are unknown; a time service ends that".into())
             }
             ClockTrust::Slow => Some("the clock is behind the issuer's, so ages are unknown".into()),
             ClockTrust::Synchronised | ClockTrust::Kept => None,

@@ -7,7 +7,8 @@
 //! - the *signed* time: a heartbeat's, carried on likewise. Any relay can delay a heartbeat, so it is a lower bound.
 //!
 //! The time is the latest of the three. A step back therefore changes nothing, and a step forward counts only while it
-//! lasts. The time is unknown after a boot that nothing timed, and while heartbeats show the clock to be slow.
+//! lasts. The time is unknown after a boot that nothing timed, while heartbeats show the clock to be slow, and after only
+//! heartbeats have borne out a step back of days.
 //!
 //! That time leans late, so that no age is too low. Schedules need the opposite, which [`earliest`] gives.
 
@@ -44,7 +45,7 @@ pub enum ClockTrust {
     Synchronised,
     /// It has run without a break since it was set, by the uptime or by a hardware clock.
     Kept,
-    /// Nothing timed how long the device was off.
+    /// Nothing timed how long the device was off, or the clock went back by days and no time service has confirmed that.
     Unknown,
     /// Heartbeats are more than a minute ahead of it.
     Slow,
@@ -73,6 +74,7 @@ pub struct SavedClock {
     /// The signed time, and the newest heartbeat's own.
     pub signed: Option<(i64, Timestamp)>,
     pub lone_step: LoneStep,
+    pub is_set_back: bool,
     /// The latest time that a signed date or a time service has shown.
     pub proven_ms: Option<i64>,
     /// How far the hardware clock was ahead of the wall clock, if there was one.
@@ -112,6 +114,9 @@ pub struct Clock {
     kept_ms: i64,
     /// False if the kept time has missed a spell with the power off, and so is only a lower bound.
     is_timed: bool,
+    /// Whether the kept time has gone back by days on the word of heartbeats, which may be as late. That is enough to tell
+    /// which statements are fresh, but gives no ages.
+    is_set_back: bool,
     /// The signed time's offset, and the newest heartbeat's own time.
     signed: Option<(i64, Timestamp)>,
     /// The offset of the latest time that a signed date or a time service has shown. Unlike the signed time, no
@@ -151,6 +156,7 @@ impl Clock {
             wall_ms,
             kept_ms,
             is_timed,
+            is_set_back: false,
             signed,
             proven_ms: None,
             pace,
@@ -196,7 +202,7 @@ impl Clock {
         self.is_timed = saved.is_timed && passed_ms.is_some();
         let signed_lead_ms = saved.signed.filter(|_| !saved.is_timed).map_or(0, |signed| signed.0 - saved.kept_ms);
         self.lag_before_gap_ms = passed_ms.is_none().then_some(signed_lead_ms.max(0));
-        self.lone_step = saved.lone_step;
+        (self.lone_step, self.is_set_back) = (saved.lone_step, saved.is_set_back);
         if saved.lone_step == LoneStep::Lasting && !is_same_boot {
             let is_undone = passed_ms.is_some() && now.wall_ms + JITTER_MS >= saved.kept_ms;
             self.lone_step = if is_undone { LoneStep::Undone } else { LoneStep::None };
@@ -252,6 +258,7 @@ impl Clock {
             // A hardware clock that ran fast has carried the signed time too far as well.
             self.signed.iter_mut().for_each(|(signed_ms, _)| *signed_ms -= (self.kept_ms - wall_ms).max(0));
             self.proven_ms = Some(wall_ms);
+            self.is_set_back = false;
             self.note_served(now);
             self.believe_wall();
         }
@@ -304,6 +311,9 @@ impl Clock {
         let is_ahead = self.kept_ms > self.wall_ms + if is_doubted { 0 } else { WILD_MS };
         let is_set_back = is_ahead && paced_ms.is_some() && agrees(self.wall_ms) && !self.is_step_refuted();
         if is_set_forward || is_set_back {
+            // A clock that had stopped, and has been set since, owes nothing to its earlier steps.
+            self.is_set_back &= self.is_timed;
+            self.is_set_back |= self.kept_ms - self.doubted_ms > self.wall_ms + WILD_MS;
             self.believe_wall();
         }
 
@@ -356,7 +366,7 @@ impl Clock {
     pub fn trust(&self) -> ClockTrust {
         match () {
             () if self.is_synchronised => ClockTrust::Synchronised,
-            () if !self.is_timed => ClockTrust::Unknown,
+            () if !self.is_timed || self.is_set_back => ClockTrust::Unknown,
             () if self.latest_ms() > self.own_ms() + SKEW_MS => ClockTrust::Slow,
             () => ClockTrust::Kept,
         }
@@ -420,6 +430,7 @@ impl Clock {
             is_timed: self.is_timed,
             signed: self.signed.map(|(signed_ms, time)| (signed_ms + uptime_ms, time)),
             lone_step: self.lone_step,
+            is_set_back: self.is_set_back,
             proven_ms: self.proven_ms.map(|proven_ms| proven_ms + uptime_ms),
             hardware_lead_ms: self.hardware_lead_ms(),
         }

@@ -204,9 +204,27 @@ fn a_boot_that_nothing_timed_leaves_the_time_unknown_until_the_clock_is_set() {
 }
 
 #[test]
-fn a_clock_that_began_decades_fast_is_right_once_it_is_set_and_heartbeats_bear_it_out() {
+fn a_clock_that_began_decades_fast_tells_fresh_heartbeats_once_it_is_set_and_they_bear_it_out() {
     let world = after(World::new(true, 50 * YEAR), &[Step(-50 * YEAR), Hear(0), Pass(60 * SECOND), Hear(0)]);
+    assert_is_right_but_unconfirmed(world);
+}
+
+fn assert_is_right_but_unconfirmed(mut world: World) {
+    assert_eq!((world.clock.latest_ms() + millis(world.now.uptime), world.time_ms()), (world.true_ms, None));
+    world.pass(60 * SECOND);
+    assert!(world.undergo(Hear(0)).is_some());
+    let world = after(world, &[Synchronise, Restart(SECOND)]);
     assert_eq!(world.time_ms(), Some(world.true_ms));
+}
+
+#[test]
+fn two_clocks_that_go_back_alike_after_days_off_give_no_time() {
+    let late = [Hear(48 * HOUR), Pass(60 * SECOND), Hear(48 * HOUR)];
+    let mut world = after(after(World::new(true, 0), &[Hear(0), Reboot(72 * HOUR), Step(-48 * HOUR)]), &late);
+    for happening in [Pass(HOUR), Restart(HOUR), Reboot(HOUR), Step(5 * SECOND), Hear(48 * HOUR - 5 * SECOND)] {
+        world.undergo(happening);
+        assert_eq!(world.time_ms(), None, "{happening:?}");
+    }
 }
 
 #[test]
@@ -235,7 +253,7 @@ fn a_hardware_clock_that_leaps_ahead_at_a_boot_can_be_put_right_although_the_tim
     let mut world = after(World::new(true, 0), &[Hear(0), Reboot(YEAR)]);
     world.true_ms -= YEAR - SECOND;
     let world = after(world, &[HearWrongDate(60 * YEAR), Step(-YEAR), Pass(60 * SECOND), Hear(0)]);
-    assert_eq!(world.time_ms(), Some(world.true_ms));
+    assert_is_right_but_unconfirmed(world);
 }
 
 #[test]

@@ -45,8 +45,19 @@ fn format_2(mut body: &[u8]) -> Option<Notes> {
 }
 
 fn clock_of((boot, uptime_ms, wall_ms, kept_ms, is_timed, signed): OldClock) -> SavedClock {
-    let (lone_step, proven_ms, hardware_lead_ms) = (LoneStep::None, None, None);
-    SavedClock { boot, uptime_ms, wall_ms, kept_ms, is_timed, signed, lone_step, proven_ms, hardware_lead_ms }
+    let (lone_step, is_set_back, proven_ms, hardware_lead_ms) = (LoneStep::None, false, None, None);
+    SavedClock {
+        boot,
+        uptime_ms,
+        wall_ms,
+        kept_ms,
+        is_timed,
+        signed,
+        lone_step,
+        is_set_back,
+        proven_ms,
+        hardware_lead_ms,
+    }
 }
 
 #[cfg(test)]
