@@ -15,6 +15,9 @@ use crate::floor::FloorRecord;
 use crate::paths::Paths;
 use crate::sealed::{self, Sealed};
 
+/// A clock that is less than this behind the issuer's counts as right.
+const SKEW_MS: i64 = 60_000;
+
 fn path(paths: &Paths) -> PathBuf {
     paths.floor.join("none-yet")
 }
@@ -30,10 +33,13 @@ pub(crate) fn note_enrolment(disk: &dyn Disk, paths: &Paths) -> io::Result<()> {
     disk.replace(&enrolment_path(paths), sealed::seal(&body), Access::Public)
 }
 
-/// Whether the floor began after `release`, or after a decision that it replaces. An old trust file does not show that.
-fn is_enrolled_after(disk: &dyn Disk, paths: &Paths, release: &Release) -> bool {
-    let replaced = release.lineage.replaces.iter().flatten().map(|decision| Timestamp(decision.version.counter()));
-    let began = replaced.fold(release.issued, Ord::min);
+/// Whether the floor may have begun after the rollout that `release` belongs to. An old trust file does not show that.
+fn may_be_enrolled_after(disk: &dyn Disk, paths: &Paths, release: &Release) -> bool {
+    let began = release.lineage.rollout_began(release.issued);
+    // A clock that has run on since, and is slow now, may have been slow then.
+    let is_slow = |enrolled: Timestamp| {
+        disk.now().is_some_and(|now| now >= enrolled && now.unix_ms() + SKEW_MS < release.issued.unix_ms())
+    };
     // The clock and the release agree better with each other than with such a time, so the clock was fast then.
     let is_yet_to_come = |enrolled: Timestamp| {
         disk.now()
@@ -42,7 +48,7 @@ fn is_enrolled_after(disk: &dyn Disk, paths: &Paths, release: &Release) -> bool 
     match sealed::read(disk, &enrolment_path(paths)) {
         Ok(Sealed::Missing) => false,
         Ok(Sealed::Intact(body)) => {
-            !postcard::from_bytes(&body).is_ok_and(|it: Timestamp| it <= began || is_yet_to_come(it))
+            !postcard::from_bytes(&body).is_ok_and(|it: Timestamp| (it <= began && !is_slow(it)) || is_yet_to_come(it))
         }
         _ => true,
     }
@@ -74,7 +80,7 @@ pub(crate) fn note(disk: &dyn Disk, paths: &Paths, floor: &FloorRecord, release:
         (Some(last), _) if last.is_none_yet() && !is_first => None,
         (Some(last), _) => listed.get(&(class.clone(), last.version)).copied(),
         (None, Some(minimum)) => (is_first && floor.enrolled && minimum.retires()).then_some(false),
-        (None, None) => is_first.then(|| floor.enrolled && !is_enrolled_after(disk, paths, release)),
+        (None, None) => is_first.then(|| floor.enrolled && !may_be_enrolled_after(disk, paths, release)),
     };
     // A device that is not sure may have been a pilot, whose programs must hear of a halt.
     let Some(is_sure) = is_sure.filter(|is_sure| *is_sure || has_stage) else { return Ok(()) };

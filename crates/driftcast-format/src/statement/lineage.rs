@@ -20,6 +20,7 @@ const NONE_YET: u32 = 68;
 const SUPERSEDED: u32 = 72;
 const GIVES_WAY: u32 = 80;
 const DECISIONS_HEARD: u32 = 82;
+const FIRST_STAGED: u32 = 84;
 
 /// All that a device compares when it chooses between two releases. `C` tells one bundle from another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -185,6 +186,9 @@ pub struct Lineage {
     /// or its halt. Only the statement keeps this.
     #[serde(skip)]
     pub is_none_yet: bool,
+    /// In such a retirement that follows another, when the first of them was issued. Only the statement keeps this.
+    #[serde(skip)]
+    pub first_staged: Option<Timestamp>,
     /// It was signed again only as a shortcut, together with a later decision. Only the statement keeps this.
     #[serde(skip)]
     pub is_superseded: bool,
@@ -195,6 +199,12 @@ pub struct Lineage {
 }
 
 impl Lineage {
+    /// For a release of a class's first rollout that was `issued` then, the earliest that a device can have had a bundle.
+    pub fn rollout_began(&self, issued: Timestamp) -> Timestamp {
+        let parents = self.replaces.iter().flatten().map(|decision| Timestamp(decision.version.counter()));
+        parents.chain(self.first_staged).fold(issued, Ord::min)
+    }
+
     /// The urgent versions of which the signer cannot have known: those above every parent of the decision that was
     /// `first` signed with that version, and those in a blind spot.
     fn unseen(&self, first: Version) -> impl Iterator<Item = BlindSpot> {
@@ -221,6 +231,7 @@ impl Lineage {
         fields.put(URGENT_ISSUED, self.urgent_issued.map(|issued| decision.counter().wrapping_sub(issued.0)));
         fields.put(ATTESTED, self.is_attested.then_some(()));
         fields.put(NONE_YET, self.is_none_yet.then_some(()));
+        fields.put(FIRST_STAGED, self.first_staged);
         fields.put(SUPERSEDED, self.is_superseded.then_some(()));
         fields.put(GIVES_WAY, self.gives_way.then_some(()));
     }
@@ -243,6 +254,7 @@ impl Lineage {
         let urgent_issued = fields.take(URGENT_ISSUED)?.map(|back| Timestamp(decision.counter().wrapping_sub(back)));
         let is_attested = fields.take::<()>(ATTESTED)?.is_some();
         let is_none_yet = fields.take::<()>(NONE_YET)?.is_some();
+        let first_staged = fields.take(FIRST_STAGED)?;
         let is_superseded = fields.take::<()>(SUPERSEDED)?.is_some();
         let gives_way = fields.take::<()>(GIVES_WAY)?.is_some();
         Ok(Self {
@@ -256,6 +268,7 @@ impl Lineage {
             urgent_issued,
             is_attested,
             is_none_yet,
+            first_staged,
             is_superseded,
             gives_way,
         })

@@ -77,6 +77,11 @@ pub(super) fn build(
     let (bundle, retires) = resolve(machine, shelf, content)?;
     let is_none_yet = !matches!(content, Content::Nothing | Content::EmptyForOpa(_))
         && shelf.releases.first().is_none_or(|present| present.lineage.is_none_yet);
+    let first_staged = shelf.releases.first().map(|present| present.lineage.rollout_began(present.issued));
+    let lineage = |retires: bool| match retires && is_none_yet {
+        true => Lineage { is_none_yet, first_staged, ..basis.lineage.clone() },
+        false => Lineage { is_none_yet: false, first_staged: None, ..basis.lineage.clone() },
+    };
     let local = machine.stores.without_shared();
     let local = Shelf::open(&local, &basis.trust, class, basis.entry.as_ref());
     let content = if retires && matches!(content, Content::General) { &Content::Nothing } else { content };
@@ -91,7 +96,7 @@ pub(super) fn build(
         let built = build::build(&site, &bundle, progress);
         let built = shelf.check().and(built.ok_or_else(does_not_rebuild))?;
         return Ok((
-            ReleaseBody { opa, ..body(basis, class, &bundle, retires, is_none_yet, &built) },
+            ReleaseBody { opa, ..body(basis, class, &bundle, retires, lineage(retires), &built) },
             vec![bundle],
             built,
         ));
@@ -106,8 +111,11 @@ pub(super) fn build(
     }
     let rollout =
         Rollout { terms, len: bundle.len() as u64, sha256: sha256(&bundle), delivery: built.delivery.clone() };
-    let body =
-        ReleaseBody { opa, rollout: Some(rollout.into()), ..body(basis, class, &general, retires, is_none_yet, &own) };
+    let body = ReleaseBody {
+        opa,
+        rollout: Some(rollout.into()),
+        ..body(basis, class, &general, retires, lineage(retires), &own)
+    };
     built.added.extend(own.added);
     Ok((body, vec![general, bundle], built))
 }
@@ -117,7 +125,7 @@ fn body(
     class: &ClassName,
     bundle: &Bytes,
     retires: bool,
-    is_none_yet: bool,
+    lineage: Lineage,
     built: &Built,
 ) -> ReleaseBody {
     ReleaseBody {
@@ -129,7 +137,7 @@ fn body(
         sha256: sha256(bundle),
         repeats: None,
         retires,
-        lineage: Lineage { is_none_yet: retires && is_none_yet, ..basis.lineage.clone() },
+        lineage,
         opa: None,
         rollout: None,
         delivery: built.delivery.clone(),

@@ -227,7 +227,15 @@ pub(crate) fn carry_over(
                 let spots_of = |head: &Mark| old.blind_spots(&candidate.class, head);
                 let blind_spots = history.blind_spots(spots_of, version, true, sight);
                 let is_none_yet = own.lineage.is_none_yet;
-                let lineage = Lineage { postdated, revoked_before, blind_spots, is_none_yet, ..history.succession().0 };
+                let first_staged = is_none_yet.then(|| own.lineage.rollout_began(own.issued));
+                let lineage = Lineage {
+                    postdated,
+                    revoked_before,
+                    blind_spots,
+                    is_none_yet,
+                    first_staged,
+                    ..history.succession().0
+                };
                 ReleaseBody { version, urgent: version, repeats: None, lineage, rollout: None, ..(**own).clone() }
             }
             false => repeat_for_everyone(own, version),
