@@ -62,7 +62,9 @@ peers, presumably because one truck took a new port. A new truck at a gateway of
 
 The third form of each push, for guests of 3f2bd40, went too. A guest that has stated no terms is now taken to be metered. Rows that c853730 saved open without a word, and are served from their next keepalive.
 
-The benchmark's light trucks and the tests' crowds now seal. So does the junk of hostile trucks, since unsealed junk is cheaper to drop and would have flattered the gateway. The benchmark has not been run again.
+The benchmark's light trucks and the tests' crowds now seal. So does the junk of hostile trucks, since unsealed junk is cheaper to drop and would have flattered the gateway.
+We ran it only with 20,000 trucks, on an overloaded machine, so its published figures are from before. No truck had wrong bytes. In one of four runs the restart took 46 s and
+not 2 or 3, as if the rows had been lost. We did not find the cause.
 
 These scripts tested only what was deleted, or ran an older program:
 
