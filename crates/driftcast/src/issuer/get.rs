@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::Args;
 use driftcast_core::{ClassName, Version};
-use driftcast_issuer::{EditRefusal, IssuerError};
+use driftcast_issuer::{EditRefusal, IssuerError, Origin};
 
 use super::{Reach, now, print_done};
 use crate::files;
@@ -15,6 +15,11 @@ pub(super) const CHANGED_STATUS: u8 = 4;
 
 pub(super) fn is_changed(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(IssuerError::Edit(EditRefusal::Changed { .. })))
+}
+
+/// What a file was made from, by the versions that `--if-version` has named.
+pub(super) fn origin(named: &[u64]) -> Origin {
+    if named.is_empty() { Origin::Fresh } else { Origin::Versions(named.iter().copied().map(Version).collect()) }
 }
 
 #[derive(Debug, Args)]

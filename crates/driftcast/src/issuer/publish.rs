@@ -291,6 +291,11 @@ pub struct PublishArgs {
     #[command(flatten)]
     terms: TermsArgs,
 
+    /// Publish only if the class has this version, from `issuer get`, or with 0 no bundle; otherwise exit with 4. The file
+    /// may then reverse a revocation
+    #[arg(long, value_name = "VERSION", value_delimiter = ',')]
+    if_version: Vec<u64>,
+
     /// Sign the content of a gzip file, and not the file itself
     #[arg(long)]
     decompress: bool,
@@ -310,7 +315,9 @@ pub struct PublishArgs {
 
 impl PublishArgs {
     pub fn run(self) -> Result<()> {
-        self.decision.with_issuer(Consent::default(), |issuer| self.publish(issuer))
+        let origin = super::get::origin(&self.if_version);
+        let consent = Consent { origin, unheard: self.decision.unheard, ..Consent::default() };
+        self.decision.with_issuer(consent, |issuer| self.publish(issuer))
     }
 
     fn publish(&self, issuer: &Issuer) -> Result<()> {
