@@ -4,8 +4,8 @@
 
 `publish --without-store` exited with 0 as soon as the floor had the release. A machine that has lost its bucket has often
 lost its other links too, so the operator was told "published" of a release that existed on one disk. The other machines
-went on confirming the old version (`others_confirm_revoked_version`). That confirmation cannot be stopped, as the last
-section shows. The false "done" can.
+went on confirming the old version (`others_confirm_revoked_version`). We took that for unavoidable, as the last
+section argues, and `roll-call.md` later stopped it. This entry is about the false "done".
 
 ## What counts as having left
 
@@ -62,6 +62,8 @@ The neighbour is a 3f2bd40, and the machine was heavily loaded. Up to 0.64 s of 
 | multicast at 9,600 bit/s | 1.6 to 4.7 | 0.6 to 5.5 |
 
 ## What stays, and the two runs that no design could tell apart
+
+Both arguments now hold only for machines that are no standbys. `roll-call.md` pays the price that the first one names.
 
 **The others confirm the old version** (`others_confirm_revoked_version`).
 

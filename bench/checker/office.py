@@ -208,6 +208,10 @@ class Office(Machine):
         if not done.stdout:
             raise RuntimeError(f"issuer status failed on {self.name}: {done.stderr}")
         status: dict[str, Any] = json.loads(done.stdout)
+        # To a bucket, a directory that was rebuilt or restored is a new machine, and the manual says to dismiss the old one.
+        former = [one["id"] for one in status.get("silent_machines", []) if one["name"].endswith(f":{self.data.resolve()}")]
+        if former and all(self.run("issuer", "dismiss", self.data, one).returncode == 0 for one in former):
+            return self.status()
         return status | {"code": done.returncode, "said": done.stderr[-1000:]}
 
     @staticmethod

@@ -11,9 +11,13 @@ use driftcast_store::StoreError;
 
 use crate::MAX_NAMES;
 use crate::naming::DecisionName;
+use crate::replica::roll::Standby;
 
 /// The lock is held for a few writes, so only a stopped process or a stalled disk keeps it for this long.
 pub(crate) const LOCK_LIMIT: Duration = Duration::from_secs(40);
+
+/// Why a store is unavailable to a writer that loses every race.
+pub(crate) const OUTRUN: &str = "other writers keep coming first";
 
 /// Why the issuer refused or failed. Each message names the cause, and the remedy if there is one.
 #[derive(Debug, thiserror::Error)]
@@ -125,6 +129,19 @@ pub enum IssuerError {
     TwinUnsigned(StatementError),
     #[error("no heartbeat is signed, since this issuer cannot know that any release is the newest")]
     NothingToConfirm,
+    #[error(
+        "this machine confirms nothing, since it has no answer from {}, which may have published without the bucket. \
+         Start `driftcast issuer run` there. If it is dead, or never signs alone, run `driftcast issuer dismiss ISSUER ID`",
+        standbys(.0)
+    )]
+    Silent(Vec<Standby>),
+    #[error("no machine that may sign without the bucket has the id or name {name}; those are: {}", standbys(.known))]
+    NoStandby { name: String, known: Vec<Standby> },
+    #[error(
+        "{0} was not published: the bucket's other machines do not wait for this one, so they would go on confirming the \
+         old version. Use a machine that runs `driftcast issuer run`, or if it cannot wait, pass --urgent"
+    )]
+    Unawaited(ClassName),
     #[error(
         "{class} was not published: one that may have overlapped it or began later committed first, as version {by}, \
          and this one would have undone it. Check that the bundle includes that change, and publish it again"
@@ -277,6 +294,11 @@ impl IssuerError {
         matches!(self, Self::Io { cause, .. } if matches!(cause.kind(), StorageFull | QuotaExceeded))
     }
 
+    /// Whether the change was given up, and not made, because other writers won every race for the store's head.
+    pub fn is_outrun(&self) -> bool {
+        matches!(self, Self::Unavailable { cause, .. } if cause == OUTRUN)
+    }
+
     /// What went wrong, whether or not the change was saved.
     pub(crate) fn reason(&self) -> &Self {
         if let Self::Unfinished(cause) = self { cause } else { self }
@@ -343,6 +365,10 @@ impl<T> At<T> for io::Result<T> {
     fn at(self, path: impl Into<PathBuf>) -> crate::Result<T> {
         self.map_err(|cause| IssuerError::Io { path: path.into(), cause })
     }
+}
+
+fn standbys(all: &[Standby]) -> String {
+    if all.is_empty() { "none".into() } else { Vec::from_iter(all.iter().map(Standby::to_string)).join(" and ") }
 }
 
 fn all_of(paths: &[PathBuf]) -> String {

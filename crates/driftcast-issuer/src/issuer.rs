@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use driftcast_format::parcel::Parcel;
 use driftcast_format::statement::{
@@ -23,6 +24,8 @@ use crate::replica::attestation::Note;
 use crate::replica::ledger::Ledger;
 use crate::replica::line::Record;
 use crate::replica::machine::Machine;
+use crate::replica::roll::Standby;
+use crate::replica::roll_call::{self, Answerer, Caller};
 use crate::replica::rollout_report::RolloutReport;
 use crate::replica::state::State;
 use crate::replica::status::{self, ClassReport, Contender, Status};
@@ -104,6 +107,11 @@ impl Issuer {
     /// Gives the operator's word for what a decision would otherwise be refused for.
     pub fn with_consent(self, consent: Consent) -> Self {
         Self(Machine { consent, ..self.0 })
+    }
+
+    /// Makes an urgent decision give up, as [outrun](IssuerError::is_outrun), once it has lost races for this long.
+    pub fn with_race_limit(self, limit: Duration) -> Self {
+        Self(Machine { race_limit: Some(limit), ..self.0 })
     }
 
     /// The address of the shared store, or `None` if the state is in the directory.
@@ -354,6 +362,39 @@ impl Issuer {
         self.change(|state| self.0.claim_lane(state))
     }
 
+    /// Makes this [named](Self::on_machine) machine a standby of its shared store. It may then sign without the store,
+    /// and the other machines sign a heartbeat only once its [`Self::answerer`] has answered them.
+    pub fn enlist(&self) -> Result<()> {
+        roll_call::enlist(&self.0).map_err(IssuerError::into_cause)
+    }
+
+    /// What a daemon needs to answer for this machine. It also enlists it, even after [`Self::dismiss`].
+    pub fn answerer(&self) -> Answerer {
+        Answerer::new(self.0.clone())
+    }
+
+    /// Gives the store all that this machine has signed, and undoes [`Self::enlist`].
+    pub fn leave_roll(&self) -> Result<()> {
+        roll_call::leave(&self.0).map_err(IssuerError::into_cause)
+    }
+
+    /// Takes the operator's word that the standbys with this name or id have signed nothing which the store lacks, and
+    /// waits for them no longer.
+    pub fn dismiss(&self, name: &str) -> Result<Vec<Standby>> {
+        roll_call::dismiss(&self.0, name).map_err(IssuerError::into_cause)
+    }
+
+    /// Calls the other standbys, and returns those that do not answer within a few seconds.
+    pub fn silent_standbys(&self) -> Result<Vec<Standby>> {
+        roll_call::silent(&self.0)
+    }
+
+    /// Whether it does without its store although it is no standby, so that other machines may go on confirming what it
+    /// replaces. It then signs only urgent releases.
+    pub fn is_unawaited(&self) -> bool {
+        self.is_without_store() && self.0.cached().is_ok_and(|state| roll_call::is_unawaited(&self.0, &state))
+    }
+
     /// Whether [`Self::report_joined`] has been called.
     pub fn has_joined(&self) -> Result<bool> {
         Ok(self.0.read()?.state.suspicions.joined.is_some())
@@ -378,15 +419,15 @@ impl Issuer {
 
     /// Signs that the versions known to be the newest were so at `now`, which must be read before the call.
     ///
-    /// The store is read afresh, so this fails while a shared store is out. It also fails if the issuer was restored
+    /// The store is read afresh, so this fails while a shared store is out, or another [standby](Self::enlist) is silent. It also fails if the issuer was restored
     /// and can vouch for no class: such a heartbeat would only displace a better one.
     pub fn heartbeat(&self, now: Timestamp) -> Result<Statement> {
-        signing::heartbeat(&self.0, now)
+        signing::heartbeat(&self.0, &mut Caller::default(), now)
     }
 
     /// A heartbeat for each delegated key on this machine that has a class to vouch for.
     pub fn delegates_heartbeats(&self, now: Timestamp) -> Result<Vec<Statement>> {
-        Ok(crate::feed::delegate::heartbeats(&self.0, now)?.unwrap_or_default())
+        Ok(crate::feed::delegate::heartbeats(&self.0, &mut Caller::default(), now)?.unwrap_or_default())
     }
 
     /// The roots, and each class's release with its payloads. A class whose payloads cannot be had is left out.

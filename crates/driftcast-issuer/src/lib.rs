@@ -89,6 +89,8 @@ pub use publish::{Content, Decision, Follows, Publication, Start, advice, guard}
 pub use replica::attestation::{LineKind, Note};
 pub use replica::ledger::Standing;
 pub use replica::line::Record;
+pub use replica::roll::Standby;
+pub use replica::roll_call::Answerer;
 pub use replica::rollout_report::RolloutReport;
 pub use replica::shelf::KEPT_VERSIONS;
 pub use replica::status::{ClassReport, Conflict, Contender, Status};

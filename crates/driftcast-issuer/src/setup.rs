@@ -17,7 +17,7 @@ use crate::replica::machine::{Machine, read_head};
 use crate::replica::restores::new_id;
 use crate::replica::state::{Signed, State, signed_roots};
 use crate::replica::stores::Stores;
-use crate::replica::{authorship, format1, hearing, spare, trust_file};
+use crate::replica::{authorship, format1, hearing, owner, spare, trust_file};
 use crate::roots::proposal::Proposal;
 use crate::roots::rotate;
 use crate::store::{Directory, Store};
@@ -260,7 +260,26 @@ pub(crate) fn open(
     let Some(Settings { mtu, floor, state }) = read_settings(&*disk, &paths)? else {
         return Err(IssuerError::NotAnIssuer(paths.dir));
     };
-    let paths = Paths { floor: floor.unwrap_or(paths.floor), ..paths };
+    let mut paths = Paths { floor: floor.unwrap_or(paths.floor), ..paths };
+    // This may be a drill, which must not touch the original's spare, or the original's successor, which must be able to
+    // revoke. With a spare of its own it counts as restored, which is right for both.
+    if let Ok(Some(owner)) = owner::other(&*disk, &paths) {
+        let own = Paths::beside(dir);
+        tracing::warn!(
+            "{}: this spare belongs to the issuer in {}, so from now on this directory keeps its own in {}",
+            paths.floor.display(),
+            owner.display(),
+            own.floor.display()
+        );
+        // Without that it would go back to the other spare once that is free, while its daemon kept this one.
+        let _ = files::write_json(
+            &*disk,
+            &own.settings(),
+            &Settings { mtu, floor: None, state: state.clone() },
+            Access::Public,
+        );
+        paths = own;
+    }
     // Settings that were restored from before a move must not take the machine out of its shared store.
     let address = spare::read(&*disk, &paths).ok().and_then(|spare| spare.address).or(state);
     new_machine(disk, &paths, mtu, address.as_deref().map(connect).transpose()?)
@@ -359,6 +378,7 @@ fn new_machine(disk: Arc<dyn Disk>, paths: &Paths, mtu: usize, remote: Option<Ar
         name: None,
         log_note: None,
         consent: crate::Consent::default(),
+        race_limit: None,
         only_looks: false,
         run: new_id(),
     })

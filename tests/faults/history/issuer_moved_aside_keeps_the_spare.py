@@ -1,6 +1,6 @@
 """An issuer with `--floor` is moved aside, a parcel is exported from there, and its backup is restored at the old path.
 
-The restored issuer must revoke. Instead it is refused as a copy. `--control` leaves out the export.
+The restored issuer must revoke, although the other has its spare. `--control` leaves out the export.
 """
 
 import os

@@ -1,4 +1,4 @@
-"""An issuer with --floor is copied. `issuer status` keeps being run on the copy, and is refused, while the original revokes.
+"""An issuer with --floor is copied. `issuer status` keeps being run on the copy, and is refused the spare, while the original revokes.
 Right: each revocation succeeds. With --control nothing is run on the copy."""
 
 import threading

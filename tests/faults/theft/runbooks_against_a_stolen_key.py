@@ -202,6 +202,7 @@ if book == "runner":
         # Every urgent version after the last good one is the thief's.
         step(" ".join([rollback, *re.findall(r"--undo [\d,]+", do(f"{rollback} --dry-run").stderr)]))
         r.stderr = r.stderr.replace("rev", "")
+    [step(f"issuer dismiss A {it['id']}") for it in report()["silent_machines"] if it["name"].endswith("/W")]
     settle(r)
 else:
     settle(revoke("--overrule" * (book == "overrule")))

@@ -6,6 +6,7 @@ use driftcast_format::{ClassName, MAX_CLASSES, Timestamp, Version};
 use crate::Result;
 use crate::replica::ledger::{Ledger, Standing};
 use crate::replica::machine::Machine;
+use crate::replica::roll_call::{self, Call, Caller};
 use crate::stamp::stamp;
 
 /// A delegate counts in seconds where the issuer counts in hundredths. So a program that knows only the issuer's
@@ -13,18 +14,24 @@ use crate::stamp::stamp;
 const COUNTER_STEP: u64 = 100;
 
 /// One for each delegated key on this machine that has a class to vouch for. `None` if the machine has no such key.
-pub(crate) fn heartbeats(machine: &Machine, now: Timestamp) -> Result<Option<Vec<Statement>>> {
+pub(crate) fn heartbeats(machine: &Machine, caller: &mut Caller, now: Timestamp) -> Result<Option<Vec<Statement>>> {
     let (keyring, Ledger { trust, .. }) = (machine.keyring()?, machine.ledger()?);
     if !trust.root().release_keys.iter().any(|listed| listed.is_delegated() && keyring.get(listed.key).is_some()) {
         return Ok(None);
     }
-    let (ledger, counter) = machine.transact(|state| {
-        let ledger = machine.verify(state.clone())?;
-        let epoch = ledger.trust.epoch();
-        let used = if state.heartbeat.epoch() == epoch { state.heartbeat.counter() } else { 0 };
-        state.heartbeat = Version::new(epoch, now.0.max(used + COUNTER_STEP));
-        Ok((ledger, Version::new(epoch, state.heartbeat.counter() / COUNTER_STEP)))
-    })?;
+    let raise = |now: Timestamp| {
+        machine.transact(|state| {
+            let ledger = machine.verify(state.clone())?;
+            let epoch = ledger.trust.epoch();
+            let used = if state.heartbeat.epoch() == epoch { state.heartbeat.counter() } else { 0 };
+            state.heartbeat = Version::new(epoch, now.0.max(used + COUNTER_STEP));
+            Ok((
+                Call::of(machine, state, now),
+                (ledger, Version::new(epoch, state.heartbeat.counter() / COUNTER_STEP), now),
+            ))
+        })
+    };
+    let (ledger, counter, now) = roll_call::vouch(machine, caller, now, raise)?;
     let (root, mut statements) = (ledger.trust.root(), Vec::new());
     for listed in root.release_keys.iter().filter(|listed| listed.is_delegated() && !machine.stores.is_cut_off) {
         let newest: Vec<_> =

@@ -21,8 +21,10 @@ use crate::issuer::Issuer;
 use crate::outbox::{self, Cursor};
 use crate::replica::downloads::Downloads;
 use crate::replica::machine::Machine;
+use crate::replica::roll::Standby;
+use crate::replica::roll_call::Caller;
 use crate::replica::state::State;
-use crate::replica::{arrivals, hearing, turn};
+use crate::replica::{arrivals, hearing, signing, turn};
 use crate::{IssuerError, Result};
 
 /// How often a running issuer signs a heartbeat.
@@ -77,8 +79,11 @@ pub struct Feed {
     heartbeat_at: Mutex<Uptime>,
     /// Since when a heartbeat has waited for a slow writer.
     yields_since: Mutex<Option<Uptime>>,
+    caller: Mutex<Caller>,
+    silent: Mutex<Vec<Standby>>,
     is_heartbeat_refused: AtomicBool,
     is_key_unusable: AtomicBool,
+    is_listening: AtomicBool,
     /// 0 until the node is first heard.
     heard_epoch: AtomicU32,
     payload_losses: AtomicU64,
@@ -97,8 +102,11 @@ impl Feed {
             withheld: Mutex::default(),
             heartbeat_at: Mutex::default(),
             yields_since: Mutex::default(),
+            caller: Mutex::new(Caller::daemon()),
+            silent: Mutex::default(),
             is_heartbeat_refused: false.into(),
             is_key_unusable: false.into(),
+            is_listening: false.into(),
             heard_epoch: 0.into(),
             payload_losses: 0.into(),
             editions: fountain::Editions::default(),
@@ -149,6 +157,11 @@ impl Feed {
         locked(&self.withheld).clone()
     }
 
+    /// The standbys that held up the heartbeat when it was last due.
+    pub fn silent(&self) -> Vec<Standby> {
+        locked(&self.silent).clone()
+    }
+
     /// Whether the disk or the store failed when a heartbeat was last due.
     pub fn is_heartbeat_refused(&self) -> bool {
         self.is_heartbeat_refused.load(Ordering::Relaxed)
@@ -157,6 +170,16 @@ impl Feed {
     /// Whether the key was here and did not sign when a heartbeat was last due, as for lack of its passphrase or token.
     pub fn is_key_unusable(&self) -> bool {
         self.is_key_unusable.load(Ordering::Relaxed)
+    }
+
+    /// While it `is_listening` for what the issuer may have forgotten, it signs no heartbeat. All else goes on.
+    pub fn set_listening(&self, is_listening: bool) {
+        self.is_listening.store(is_listening, Ordering::Relaxed);
+    }
+
+    /// What [`Self::set_listening`] was last given.
+    pub fn is_listening(&self) -> bool {
+        self.is_listening.load(Ordering::Relaxed)
     }
 
     /// Forgets what the node was given, so that it is given everything again.
@@ -195,21 +218,24 @@ impl Feed {
         }
         self.editions.try_again();
         let mut yields_since = locked(&self.yields_since);
-        if self.issuer.0.stores.shared().is_some_and(|store| turn::is_asked(store, turn::Whom::Heartbeats))
-            && now.uptime.since(*yields_since.get_or_insert(now.uptime)) < turn::LONGEST_US
-        {
+        let yields = self.issuer.0.stores.shared().is_some_and(|store| turn::is_asked(store, turn::Whom::Heartbeats))
+            && now.uptime.since(*yields_since.get_or_insert(now.uptime)) < turn::LONGEST_US;
+        if yields || self.is_listening() {
             *locked(&self.heartbeat_at) = now.uptime + RETRY_US;
             return Ok(None);
         }
         *yields_since = None;
         drop(yields_since);
         let time = Timestamp::from_unix_ms(now.wall_ms);
-        let heartbeat = match self.issuer.heartbeat(time) {
+        let caller = &mut locked(&self.caller);
+        let heartbeat = match signing::heartbeat(&self.issuer.0, caller, time) {
             Err(no_key @ IssuerError::NoKey { .. }) => {
-                delegate::heartbeats(&self.issuer.0, time).and_then(|made| made.ok_or(no_key))
+                delegate::heartbeats(&self.issuer.0, caller, time).and_then(|made| made.ok_or(no_key))
             }
             own => own.map(|own| vec![own]),
         };
+        *locked(&self.silent) =
+            if let Err(IssuerError::Silent(silent)) = &heartbeat { silent.clone() } else { Vec::new() };
         self.is_heartbeat_refused.store(heartbeat.as_ref().is_err_and(may_pass), Ordering::Relaxed);
         let cannot_sign = matches!(heartbeat, Err(IssuerError::Statement(StatementError::CannotSign(_))));
         self.is_key_unusable.store(cannot_sign, Ordering::Relaxed);
@@ -247,7 +273,7 @@ impl Feed {
     }
 
     fn retry_soon(&self, now: Now, error: &IssuerError) {
-        if may_pass(error) {
+        if may_pass(error) || matches!(error, IssuerError::Silent(_)) {
             *locked(&self.heartbeat_at) = now.uptime + RETRY_US;
         }
     }

@@ -42,7 +42,7 @@ impl Lane {
 /// Tells one machine from the others.
 pub type MachineId = [u8; 8];
 
-/// The lanes that machines hold for an outage, from the one that last wrote to the store longest ago.
+/// The lanes that machines hold for an outage, from the one that last wrote to the store longest ago. Standbys come last.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lanes(Vec<(MachineId, u8)>);
 
@@ -64,10 +64,12 @@ impl Lanes {
         held.map(|(_, lane)| *lane).or_else(|| free.next())
     }
 
-    /// Notes that the machine is writing to the store. If it must, it takes the lane of the one that was silent longest.
-    pub fn claim(&mut self, machine: MachineId) {
+    /// Notes that the machine is writing to the store. If it must, it takes the first lane, so that a standby keeps its
+    /// own however many runners come and go.
+    pub fn claim(&mut self, machine: MachineId, is_standby: impl Fn(MachineId) -> bool) {
         let lane = self.held_or_free(machine).unwrap_or_else(|| self.0[0].1);
         self.0.retain(|(_, taken)| *taken != lane);
         self.0.push((machine, lane));
+        self.0.sort_by_key(|(holder, _)| is_standby(*holder));
     }
 }

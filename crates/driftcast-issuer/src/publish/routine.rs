@@ -7,7 +7,7 @@ use super::Content;
 use crate::history::Source;
 use crate::replica::ledger::{Ledger, Standing, is_delegated};
 use crate::replica::machine::Machine;
-use crate::replica::{status, void};
+use crate::replica::{roll_call, status, void};
 use crate::roots::revocation::has_payloads;
 use crate::roots::rotate;
 use crate::{IssuerError, Result};
@@ -46,6 +46,7 @@ pub(super) fn check(
     }
     match missed_epoch(ledger, class, key) {
         Some(epoch) => Err(IssuerError::MissedEpoch { class: class.clone(), epoch }),
+        None if roll_call::is_unawaited(machine, &ledger.state) => Err(IssuerError::Unawaited(class.clone())),
         None => Ok(()),
     }
 }

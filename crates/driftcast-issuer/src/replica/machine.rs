@@ -7,6 +7,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use driftcast_format::statement::{PublicKey, Release, Trust};
 use driftcast_format::{ClassName, Timestamp, Version, sha256};
@@ -14,7 +15,7 @@ use driftcast_store::Disk;
 
 use super::attestation::Note;
 use super::ledger::{Ledger, is_delegated};
-use super::precedence::Precedence;
+use super::precedence::{Precedence, Work};
 use super::restores::SetBack;
 use super::shelf::Shelf;
 use super::state::{State, statements};
@@ -22,7 +23,7 @@ use super::stores::Stores;
 use super::turn::{Turn, Whom};
 use super::{arrivals, format1, format2, hearing, log, spare, trust_file, upkeep};
 use crate::clock::Moment;
-use crate::error::At;
+use crate::error::{At, OUTRUN};
 use crate::files::{self, Found};
 use crate::history::{Lane, MachineId};
 use crate::keys::Keyring;
@@ -32,7 +33,7 @@ use crate::{Consent, IssuerError, Paths, Result};
 
 /// A write may fail for want of a reply, so it is tried again, after a look at whether it was made.
 const MAX_FAILED_WRITES: u32 = 3;
-/// Each lost race is another writer's success, so only a faulty store comes near this.
+/// Each lost race is another writer's success, so only a faulty store or a very slow line comes near this.
 const MAX_LOST_RACES: u32 = 200;
 /// S3 refuses a machine whose clock is further off than 15 minutes.
 const MAX_SKEW_CS: u64 = 90_000;
@@ -49,6 +50,8 @@ pub(crate) struct Machine {
     /// The operator's reason for whatever it logs.
     pub log_note: Option<Note>,
     pub consent: Consent,
+    /// How long an urgent decision may go on losing races for the head.
+    pub race_limit: Option<Duration>,
     /// Whether a read leaves every file as it is, even one of an earlier format.
     pub only_looks: bool,
     /// Tells the restores that this run of the program finds from those that others do.
@@ -91,23 +94,20 @@ impl Machine {
     /// Applies `change` to the state and commits it. `change` runs again after every write that was not certainly
     /// made, so it must change nothing once it finds its own work.
     pub fn transact<T>(&self, change: impl FnMut(&mut State) -> Result<T>) -> Result<T> {
-        self.commit(false, Precedence::new(false), change)
+        self.commit(Work::Upkeep, change)
     }
 
     /// As [`Self::transact`], for a change that must outlive a restore of a shared store, so that a full spare refuses
     /// it. A runner need not be able to keep a spare at all.
     pub fn transact_with_spare<T>(&self, is_urgent: bool, change: impl FnMut(&mut State) -> Result<T>) -> Result<T> {
-        self.commit(true, Precedence::new(!is_urgent), change)
+        self.commit(if is_urgent { Work::Urgent } else { Work::Routine }, change)
     }
 
-    fn commit<T>(
-        &self,
-        needs_room: bool,
-        mut precedence: Precedence,
-        mut change: impl FnMut(&mut State) -> Result<T>,
-    ) -> Result<T> {
+    fn commit<T>(&self, work: Work, mut change: impl FnMut(&mut State) -> Result<T>) -> Result<T> {
+        let (needs_room, mut precedence, mut first_loss) =
+            (work != Work::Upkeep, Precedence::new(work), None::<Moment>);
         let (mut failed_writes, mut has_written, mut turn) = (0, false, None);
-        for lost_races in 0..MAX_LOST_RACES {
+        for lost_races in 0..=MAX_LOST_RACES {
             // One whose uploads hang would only hold up the others.
             precedence.claim(self, lost_races - failed_writes);
             let unfinished =
@@ -128,14 +128,23 @@ impl Machine {
                 return Err(error);
             }
             if state != reading.state {
-                precedence.give(self);
+                let is_late = first_loss.zip(self.race_limit).is_some_and(|(lost, limit)| lost.elapsed() > limit);
+                if lost_races == MAX_LOST_RACES || (is_late && work == Work::Urgent) {
+                    // The caller may go on without the store, and then goes by the spare.
+                    let _ = self.record(&reading.state);
+                    break;
+                }
+                precedence.give(self, &reading.state);
                 has_written = true;
             }
             let is_recorded = |state: &State| reading.is_spare_sound && reading.kept.as_ref() == Some(state);
             match self.write(&reading, &mut state, &mut turn) {
                 Ok(Write::Recorded) => return Ok(outcome),
                 Ok(Write::Stored) => {}
-                Ok(Write::Lost) => continue,
+                Ok(Write::Lost) => {
+                    first_loss.get_or_insert_with(Moment::now);
+                    continue;
+                }
                 // A directory that has no room for what its spare already holds loses nothing.
                 Ok(Write::Refused(_)) | Err(_) if self.stores.shared().is_none() && is_recorded(&state) => {}
                 Ok(Write::Refused(error)) => return Err(error),
@@ -154,7 +163,7 @@ impl Machine {
                 _ => Ok(outcome),
             };
         }
-        Err(IssuerError::Unavailable { address: self.stores.main().address(), cause: "it refuses every write".into() })
+        Err(IssuerError::Unavailable { address: self.stores.main().address(), cause: OUTRUN.into() })
     }
 
     /// As [`Self::transact`], for a change that saves no other file. The spare alone is a full record of that, so a
@@ -256,7 +265,7 @@ impl Machine {
     /// up, and gets none.
     pub fn claim_lane(&self, state: &mut State) {
         if self.name.is_some() && self.stores.shared().is_some() {
-            state.lanes.claim(self.id());
+            state.lanes.claim(self.id(), |holder| state.roll.has(holder));
         }
     }
 
@@ -274,7 +283,7 @@ impl Machine {
 
     /// Tells this machine from others by its name and its directory's identity. Neither is enough alone, since
     /// containers may share a name, and cloned machines a directory.
-    fn id(&self) -> MachineId {
+    pub fn id(&self) -> MachineId {
         let directory = self.disk.identity(&self.paths.dir).ok().flatten();
         let hash = sha256(self.name.iter().chain(&directory).cloned().collect::<String>().as_bytes());
         std::array::from_fn(|place| hash[place])
@@ -305,6 +314,11 @@ impl Machine {
             // The spare is upgraded first, since a new catalog beside an old spare would pass for a restore.
             self.record(&reading.state)?;
             reading = self.gather()?;
+        }
+        let is_behind = reading.kept.as_ref().is_some_and(|kept| kept.generation < reading.state.generation);
+        if is_behind && reading.is_spare_sound && self.stores.remote.is_none() {
+            // A second crash would leave it two writes behind, like one that the directory has left.
+            let _ = self.record(&reading.state);
         }
         if let (Some(_), Some(stored)) = (self.stores.shared(), &reading.stored) {
             upkeep::renumber(self, &mut reading.state, stored)?;

@@ -22,6 +22,8 @@ mod packed;
 mod precedence;
 mod proof;
 pub(crate) mod restores;
+pub(crate) mod roll;
+pub(crate) mod roll_call;
 pub(crate) mod rollout_report;
 pub(crate) mod shelf;
 pub(crate) mod shortcuts;

@@ -36,9 +36,9 @@ impl Note {
     }
 }
 
-/// Fails if another directory has the spare and is still an issuer's. One that was moved or lost gives it up.
-pub(crate) fn check(disk: &dyn Disk, paths: &Paths) -> Result<()> {
-    let Some(noted) = disk.read_if_present(&paths.owner()).at(paths.owner())? else { return Ok(()) };
+/// Another directory that has the spare and is still an issuer's. One that was moved or lost gives it up.
+pub(crate) fn other(disk: &dyn Disk, paths: &Paths) -> Result<Option<PathBuf>> {
+    let Some(noted) = disk.read_if_present(&paths.owner()).at(paths.owner())? else { return Ok(None) };
     let Note { owner, eldest_ns } = Note::parse(&noted);
     let identity = |path: &Path| disk.identity(path).ok().flatten();
     let is_same =
@@ -47,15 +47,15 @@ pub(crate) fn check(disk: &dyn Disk, paths: &Paths) -> Result<()> {
     let is_shared = is_same(&owner.floor, &paths.floor) && !is_same(&owner.dir, &paths.dir);
     // An earlier release left no note, so a copy may have claimed the spare first. No copy is older than its original.
     let is_original = || born_ns(disk, paths).zip(eldest_ns).is_some_and(|(own, eldest)| own < eldest);
-    if !is_shared || is_original() || matches!(files::exists(disk, &owner.settings()), Ok(false)) {
-        return Ok(());
-    }
-    let cause = format!(
-        "this spare belongs to the issuer in {}. If {} is only a copy, set \"floor\" to null in its settings.json. If it \
-         takes that issuer's place, stop that one and rename that one's settings.json",
-        owner.dir.display(),
-        paths.dir.display()
-    );
+    let is_free = !is_shared || is_original() || matches!(files::exists(disk, &owner.settings()), Ok(false));
+    Ok((!is_free).then_some(owner.dir))
+}
+
+/// Fails if an [`other`] directory has the spare.
+pub(crate) fn check(disk: &dyn Disk, paths: &Paths) -> Result<()> {
+    let Some(owner) = other(disk, paths)? else { return Ok(()) };
+    let cause =
+        format!("this spare belongs to the issuer in {}, so {} needs another", owner.display(), paths.dir.display());
     Err(io::Error::other(cause)).at(paths.owner())
 }
 

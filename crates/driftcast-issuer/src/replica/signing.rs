@@ -10,6 +10,7 @@ use super::attester::Attester;
 use super::ledger::Ledger;
 use super::line::Record;
 use super::machine::Machine;
+use super::roll_call::{self, Call, Caller};
 use super::state::{Entry, Files, State};
 use super::{authorship, proof, shortcuts};
 use crate::history::{Mark, Source};
@@ -182,11 +183,15 @@ pub(crate) fn renewed_ledger(machine: &Machine) -> Result<Ledger> {
     if is_due && machine.transact(|state| repeater.renew(state)).is_ok() { machine.ledger() } else { Ok(ledger) }
 }
 
-pub(crate) fn heartbeat(machine: &Machine, now: Timestamp) -> Result<Statement> {
+pub(crate) fn heartbeat(machine: &Machine, caller: &mut Caller, now: Timestamp) -> Result<Statement> {
     let mut last = None;
-    let (ledger, body, key) = machine.note(|state| {
-        let now = machine.store_time().map_or(now, |latest| now.min(latest));
-        draft_heartbeat(machine, state, now, last.take()).inspect(|(_, body, _)| last = Some(body.clone()))
+    let (ledger, body, key) = roll_call::vouch(machine, caller, now, |now| {
+        machine.note(|state| {
+            let now = machine.store_time().map_or(now, |latest| now.min(latest));
+            let draft = draft_heartbeat(machine, state, now, last.take())?;
+            last = Some(draft.1.clone());
+            Ok((Call::of(machine, state, now), draft))
+        })
     })?;
     let sign = if machine.stores.remote.is_some() { Unstamped::shared_heartbeat } else { Unstamped::heartbeat };
     stamp(sign(&body, &ledger.trust, &key, machine.mtu)?, ledger.trust.root().stamp_bits)

@@ -13,6 +13,7 @@ use super::arrivals::ByClass;
 use super::log::{self, Log};
 use super::packed;
 use super::restores::Restores;
+use super::roll::Roll;
 use super::shortcuts::Shortcuts;
 use super::stores::Stores;
 use super::strays::{self, Logs};
@@ -71,6 +72,9 @@ pub(crate) struct State {
     /// not merged.
     #[serde(default, with = "packed")]
     pub lanes: Lanes,
+    /// A machine of 0.2.0 drops this from a shared store, and the next spare puts it back.
+    #[serde(default, with = "packed", skip_serializing_if = "Roll::is_empty")]
+    pub roll: Roll,
     pub log: Log,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unchecked: Vec<Unchecked>,
@@ -196,6 +200,7 @@ impl State {
             replica.rotations.retain(|at| *at as usize <= replica.roots.len());
             replica.overruling_revocations.retain(|at| *at as usize <= replica.roots.len());
             replica.announced_revocations.retain(|it| it.epoch as usize <= replica.roots.len() + 1);
+            replica.roll.drop_after(replica.roots.len() as u32);
         }
         merged.extend_roots(&other.roots)?;
         merged.rotations.extend(other.rotations);
@@ -209,6 +214,7 @@ impl State {
         merged.heartbeat = merged.heartbeat.max(other.heartbeat);
         merged.restores.merge(other.restores);
         merged.shortcuts.merge(other.shortcuts);
+        merged.roll.merge(other.roll);
         let (own_log, other_log) = (merged.log.clone(), take(&mut other.log));
         let unread = merged.log.merge(other_log.clone(), stores);
         let are_of_one_generation = other.generation == merged.generation;
@@ -296,6 +302,7 @@ impl State {
         self.twin_roots.abandoned_through = self.twin_roots.abandoned_through.min(epoch);
         self.heartbeat = Some(self.heartbeat).filter(|counter| counter.epoch() <= epoch).unwrap_or_default();
         self.shortcuts.drop_after(epoch);
+        self.roll.drop_after(epoch);
         for class in self.classes.values_mut() {
             class.history.resolve_hashless();
             class.history.marks.retain(|Mark { rank, .. }, _| {
@@ -326,15 +333,15 @@ impl State {
 
     /// Whether a directory's `stored` state has been used without this spare, which then says nothing of what came last.
     ///
-    /// Wherever else the directory is used it finds itself restored, and so does a backup that was once tried out here. The
-    /// two then differ in their restores, and only a spare that has all of `stored` can be its successor.
+    /// Only a spare that has all of `stored` can be its successor, except that a crash can cost it the last write.
     pub fn was_left_by(&self, stored: &Self) -> bool {
         let lacks_release = || {
             let is_known = |class, entry: &Entry| self.history(class).knows(&entry.mark);
             stored.classes.keys().any(|class| !stored.stocked(class).all(|entry| is_known(class, entry)))
         };
         let (own, others) = (&self.restores.found, &stored.restores.found);
-        own != others && (!others.is_subset(own) || stored.generation > self.generation || lacks_release())
+        let may_be_crash = own == others && stored.generation.checked_sub(self.generation) == Some(1);
+        !may_be_crash && (!others.is_subset(own) || stored.generation > self.generation || lacks_release())
     }
 
     /// Whether a revocation has followed the epoch of `version`.

@@ -3,7 +3,7 @@
 //! Every heartbeat swaps the head, so a writer that needs longer than their period would always lose. Such a writer keeps
 //! a file in the store that asks heartbeats to wait. The file says when it expires, so one that dies or is paused holds
 //! them up only briefly. It is no lock: the swap alone decides what is committed. One that goes on losing asks the same of
-//! routine publications.
+//! publications.
 
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::sync::{Arc, Mutex};
@@ -30,6 +30,7 @@ const REST: Duration = Duration::from_secs(900);
 pub(crate) enum Whom {
     Heartbeats,
     Jobs,
+    Revocations,
 }
 
 impl Whom {
@@ -37,6 +38,7 @@ impl Whom {
         match self {
             Self::Heartbeats => "turn",
             Self::Jobs => "precedence",
+            Self::Revocations => "urgent-precedence",
         }
     }
 }

@@ -47,6 +47,11 @@ pub trait Store: Send + Sync {
     /// Reads the head afresh. `None` if there is none yet.
     fn head(&self) -> Result<Option<Head>>;
 
+    /// The head as this handle last read it, where reading it afresh would be billed.
+    fn last_head(&self) -> Option<Head> {
+        self.head().ok()?
+    }
+
     /// Replaces the head durably, if it is still `old`.
     ///
     /// Only `Ok(true)` is certain. After anything else the write may have been made, as when its reply was lost and

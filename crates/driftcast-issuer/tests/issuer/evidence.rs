@@ -117,3 +117,17 @@ fn the_spare_that_a_drill_left_behind_vouches_for_no_later_backup() {
     drill.disk.restore(&live.disk.snapshot(&live.paths.dir));
     assert_eq!((drill.standing("list"), drill.vouched("list")), (Standing::Unknown, None));
 }
+
+#[test]
+fn the_spare_that_a_disk_image_left_behind_vouches_for_no_later_backup() {
+    // Heartbeats put the first machine's spare behind the backup, level with it, or ahead.
+    for heartbeats in [0, 2, 10] {
+        let first = Rig::new(1);
+        publish(&first, &first, false, 1);
+        let second = first.stolen();
+        (0..heartbeats).for_each(|_| _ = first.vouched("list"));
+        publish(&second, &second, false, 2);
+        first.disk.restore(&second.disk.snapshot(&second.paths.dir));
+        assert_eq!((first.standing("list"), first.vouched("list")), (Standing::Unknown, None), "{heartbeats}");
+    }
+}

@@ -39,6 +39,18 @@ fn the_last_32_machines_to_write_never_give_two_bundles_one_version() {
 }
 
 #[test]
+fn a_silent_standby_keeps_its_lane_however_many_runners_follow() {
+    let buckets = FakeDisk::new(2);
+    let [first, _] = Rig::new(1).share(&buckets);
+    let standby = join(&first, &buckets, "standby");
+    standby.enlist().unwrap();
+    let runners: Vec<_> = (0..70).map(|number| join(&first, &buckets, &format!("runner {number}"))).collect();
+    runners.iter().for_each(|runner| runner.claim_lane().unwrap());
+    runners[..20].iter().for_each(|evicted| drop(evicted.status().unwrap()));
+    assert!(outage_versions([&standby]).is_disjoint(&outage_versions(&runners)));
+}
+
+#[test]
 fn machines_that_have_lost_their_lanes_spread_over_those_of_the_longest_silent() {
     let buckets = FakeDisk::new(2);
     let [first, _] = Rig::new(1).share(&buckets);

@@ -25,6 +25,7 @@ mod rollouts;
 mod shortcuts;
 mod signers;
 mod staged;
+mod standbys;
 mod starts;
 #[path = "../support/mod.rs"]
 mod support;

@@ -33,6 +33,7 @@ pub struct Handle {
     mirrors: Arc<Mutex<BTreeMap<String, (TransportReport, Instant)>>>,
     issuer: Arc<Mutex<Option<IssuerReport>>>,
     troubles: Arc<Mutex<BTreeMap<String, String>>>,
+    silent_machines: Arc<Mutex<Vec<String>>>,
     hooks: Arc<Mutex<Option<BTreeMap<ClassName, HookRecord>>>>,
     opa_faults: Arc<Mutex<Option<BTreeMap<ClassName, OpaFault>>>>,
 }
@@ -53,6 +54,7 @@ impl Handle {
             mirrors: Arc::default(),
             issuer: Arc::default(),
             troubles: Arc::default(),
+            silent_machines: Arc::default(),
             hooks: Arc::default(),
             opa_faults: Arc::default(),
         }
@@ -78,7 +80,8 @@ impl Handle {
         let opa_faults = locked(&self.opa_faults).clone();
         let (storage_used_bytes, floor_trouble) = (self.storage.usage().used_bytes, self.storage.floor_trouble());
         let troubles = locked(&self.troubles).values().cloned().collect();
-        Ok(Report { storage_used_bytes, floor_trouble, issuer, troubles, hooks, opa_faults, ..report })
+        let silent_machines = locked(&self.silent_machines).clone();
+        Ok(Report { storage_used_bytes, floor_trouble, issuer, troubles, silent_machines, hooks, opa_faults, ..report })
     }
 
     /// How many devices have each recent release. `None` unless [`Node::start_counting`] has been called.
@@ -141,6 +144,11 @@ impl Handle {
             Some(trouble) => locked(&self.troubles).insert(part.into(), trouble),
             None => locked(&self.troubles).remove(part),
         };
+    }
+
+    /// Sets the machines that reports name as holding up the issuer's heartbeat.
+    pub fn tell_of_silent_machines(&self, names: Vec<String>) {
+        *locked(&self.silent_machines) = names;
     }
 
     /// Sets what reports say of the issuer from now on.

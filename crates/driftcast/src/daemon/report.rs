@@ -34,6 +34,9 @@ pub struct Report {
     /// What keeps `issuer run` from sending the newest releases.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub troubles: Vec<String>,
+    /// The names of the machines for which `issuer run` withholds its heartbeat.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub silent_machines: Vec<String>,
     /// Only a daemon that could have hooks says anything of them.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub hooks: Option<BTreeMap<ClassName, HookRecord>>,
@@ -128,6 +131,7 @@ impl Report {
             counters: node.counters().clone(),
             issuer: None,
             troubles: Vec::new(),
+            silent_machines: Vec::new(),
             hooks: None,
             opa_faults: None,
         }

@@ -11,6 +11,8 @@ use driftcast_issuer::{Issuer, Record};
 use crate::daemon::control::{self, Request};
 
 const LIMIT: Duration = Duration::from_secs(30);
+/// As long as a request is tried again when the store is busy.
+const RACE_LIMIT: Duration = Duration::from_secs(20);
 const LOOK_PERIOD: Duration = Duration::from_millis(100);
 const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -22,9 +24,24 @@ pub(super) const ONLY_HERE_STATUS: u8 = 3;
 #[error("{0}")]
 pub(super) struct OnlyHere(String);
 
+/// Where a daemon could send a revocation, that gives up on a store in which it keeps losing its race.
+pub(super) fn limit_races(issuer: &Issuer) -> Issuer {
+    if control::is_listening(&issuer.paths().relay().data) {
+        issuer.clone().with_race_limit(RACE_LIMIT)
+    } else {
+        issuer.clone()
+    }
+}
+
 /// Succeeds once a neighbour of this machine's daemon shows the release. It does not wait if no answer is possible.
 pub(super) fn wait_for_neighbour(issuer: &Issuer, record: &Record) -> Result<(), OnlyHere> {
     let Record { class, version, .. } = record;
+    if issuer.is_unawaited() {
+        eprintln!(
+            "warning: the bucket's other machines do not wait for this one, so they go on confirming the old version until \
+             they hear of this release. Stop their daemons, or bring it to their gateways"
+        );
+    }
     let (began, dir) = (Instant::now(), issuer.paths().dir.display());
     let cause = loop {
         let trouble = match ask(issuer) {

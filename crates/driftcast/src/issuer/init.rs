@@ -10,6 +10,7 @@ use driftcast_core::statement::PublicKey;
 use driftcast_issuer::{Issuer, IssuerError, Joining, Paths, Proposal, Setup, keys, store};
 use driftcast_store::RealDisk;
 
+use super::standby::{self, StandbyArgs, has_heartbeat_key};
 use super::{CustodyArgs, Place, can_publish, entropy, held_keys, now, print_done, public_key, read_keys, roots};
 use crate::daemon::control;
 use crate::files;
@@ -84,6 +85,9 @@ impl InitArgs {
         };
         let issuer = Issuer::init(Arc::new(RealDisk), &paths, &setup, now(), &mut entropy)?;
         super::note_home(&issuer);
+        if setup.store.is_some() {
+            standby::enlist(&self.place.place);
+        }
         match issuer.trust() {
             Err(IssuerError::NoRoot(_)) => {
                 roots::ask_for_signatures(&Proposal::read(&RealDisk, &paths.proposal())?, &paths.proposal())?
@@ -119,6 +123,9 @@ pub struct JoinArgs {
     /// The rest of the files that a pattern after --key has matched
     #[arg(hide = true, requires = "key")]
     more_keys: Vec<PathBuf>,
+
+    #[command(flatten)]
+    standby: StandbyArgs,
 }
 
 impl JoinArgs {
@@ -138,6 +145,8 @@ impl JoinArgs {
             if !(is_again && issuer.has_joined()?) {
                 issuer.report_joined(now())?;
             }
+        } else if !self.standby.never_alone && has_heartbeat_key(&issuer) {
+            standby::enlist(&self.place.place);
         } else {
             // The machine has joined, and its next write does as well.
             let _ = self.place.place.open().map(|named| named.claim_lane());
@@ -198,6 +207,9 @@ impl MoveArgs {
         }
         let issuer = if self.without_store { issuer.without_store() } else { issuer };
         let moved = issuer.move_to(store)?;
+        if has_heartbeat_key(&moved) {
+            standby::enlist(&self.place);
+        }
         let print = |line: &str| print_done("the state has moved", line);
         print(&format!("the state is now in {}; add machines with `driftcast issuer join --state`", self.state))?;
         print("back up this directory again: an earlier backup would need this command once more")?;
@@ -234,6 +246,7 @@ impl ResumeArgs {
              Otherwise this issuer lacks a release, so publish each class with --urgent"
         );
         issuer.resume()?;
+        super::boot::note(&issuer);
         print_done("the issuer has resumed", "resumed; make sure that no other copy of this issuer is ever used")?;
         super::status::warn(&issuer)
     }

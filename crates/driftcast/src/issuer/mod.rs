@@ -2,6 +2,7 @@
 
 mod approvers;
 mod audit;
+mod boot;
 mod departure;
 mod export;
 mod get;
@@ -12,6 +13,7 @@ mod rollout;
 mod roots;
 mod run;
 mod schedule;
+mod standby;
 mod status;
 mod troubles;
 mod watchdog;
@@ -77,6 +79,8 @@ pub enum Command {
     Join(init::JoinArgs),
     /// Move the issuer's state to a bucket, so that other machines can join it
     Move(init::MoveArgs),
+    /// Stop waiting for a machine of the bucket that is dead, or never signs without the bucket
+    Dismiss(standby::DismissArgs),
     /// Declare that a moved or restored directory has all that was ever signed, and go on as before
     Resume(init::ResumeArgs),
 }
@@ -103,6 +107,7 @@ impl Command {
             Self::Accept(args) => args.run(),
             Self::Join(args) => args.run(),
             Self::Move(args) => args.run(),
+            Self::Dismiss(args) => args.run(),
             Self::Resume(args) => args.run(),
         };
         outcome.map(|()| ExitCode::SUCCESS).or_else(|error| {
@@ -138,7 +143,8 @@ impl Place {
         self.refuse_other_user()?;
         let issuer = Issuer::open(Arc::new(RealDisk), &self.issuer);
         let issuer = issuer.or_else(|error| self.refuse_device().and(Err(error.into())))?;
-        let (system, dir) = (rustix::system::uname(), std::path::absolute(&self.issuer)?);
+        // The bucket knows a machine by this name, so every path to the directory must give the same.
+        let (system, dir) = (rustix::system::uname(), self.issuer.canonicalize()?);
         Ok(issuer.on_machine(format!("{}:{}", system.nodename().to_string_lossy(), dir.display())))
     }
 

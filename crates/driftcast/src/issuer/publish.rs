@@ -72,6 +72,10 @@ struct DecisionArgs {
     /// Whether the class already had what was asked for.
     #[arg(skip)]
     was_unchanged: Cell<bool>,
+
+    /// Whether it had to be signed without the store.
+    #[arg(skip)]
+    was_outrun: Cell<bool>,
 }
 
 impl DecisionArgs {
@@ -119,13 +123,22 @@ impl DecisionArgs {
         let Some(start) = start.filter(|_| !self.dry_run) else {
             return Ok(Some(issuer.rehearse(&self.class, &decision, &progress)?));
         };
-        let publication = issuer.decide(start, &decision, &progress)?;
+        let publication = match departure::limit_races(issuer).decide(start, &decision, &progress) {
+            Err(error) if urgent && error.is_outrun() => {
+                eprintln!("warning: {error}, so this goes on without it");
+                self.was_outrun.set(true);
+                let alone = issuer.without_store();
+                alone.decide(alone.begin_at(&self.class, *BEGAN)?, &decision, &progress)?
+            }
+            publication => publication?,
+        };
         self.was_unchanged.set(!publication.is_new);
         Ok(Some(announce(publication)))
     }
 
     fn report(&self, issuer: &Issuer, record: Option<Record>, kind: LineKind) -> Result<()> {
         let (Some(record), note) = (record, self.note.note.clone()) else { return Ok(()) };
+        let issuer = &if self.was_outrun.get() { issuer.without_store() } else { issuer.clone() };
         if self.was_unchanged.get() {
             return report_unchanged(&record, self.json);
         }

@@ -14,6 +14,7 @@ use driftcast_store::{RealDisk, Store, locked};
 use tracing::{info, warn};
 
 use super::Place;
+use super::standby::{Duty, StandbyArgs};
 use super::status::{alarms, describe_losses, doubts, is_in_doubt, is_lost, is_suspect, note_lost};
 use super::watchdog::Watchdog;
 use crate::config::Rereader;
@@ -49,6 +50,9 @@ pub struct RunArgs {
 
     #[command(flatten)]
     api: ApiArgs,
+
+    #[command(flatten)]
+    standby: StandbyArgs,
 }
 
 impl RunArgs {
@@ -62,9 +66,8 @@ impl RunArgs {
         let _ = Store::enrol(&RealDisk, &paths, &trust);
         let feed = Arc::new(Feed::new(issuer));
         let is_shared = feed.issuer().shared_address().is_some();
-        let needs_receipts =
-            |links: &[LinkSpec]| is_shared && links.iter().any(|link| link.direction == Direction::Both);
-        let keeps_receipts = needs_receipts(&links);
+        let is_two_way = |links: &[LinkSpec]| links.iter().any(|link| link.direction == Direction::Both);
+        let can_hear = is_two_way(&links);
         let setup = Setup { paths, trust, config: relay_config(), links };
         let mirrors = self.mirrors.open(&setup, feed.issuer().shared_address().as_deref())?;
         let daemon = Served::open(setup, &self.api, HookArgs::default())?;
@@ -72,7 +75,8 @@ impl RunArgs {
         // Each has a thread, so that a heartbeat's stamp never holds up a release. They end with the process:
         // whatever they are doing is safe to cut short.
         let mut clock = Clock::default();
-        if keeps_receipts {
+        super::boot::listen_first(&feed, daemon.handle(), can_hear)?;
+        if is_shared && can_hear {
             control::keep_receipts(&daemon.handle());
         }
         let period = if is_shared { SHARED_NEWS_PERIOD } else { NEWS_PERIOD };
@@ -85,10 +89,12 @@ impl RunArgs {
         if is_shared {
             supply("cached news", NEWS_PERIOD, &feed, daemon.handle(), |feed| Ok(feed.cached_news()))?;
         }
+        let _duty = is_shared.then(|| Duty::start(feed.issuer().clone(), &self.standby)).transpose()?;
         mend(feed.clone())?;
         let (relay, mut watchdog) = (daemon.handle(), Watchdog::start(daemon.handle())?);
         supply("heartbeat", HEARTBEAT_CHECK_PERIOD, &feed, daemon.handle(), move |feed| {
             let heartbeat = watchdog.watch(|| feed.heartbeat(clock.now()));
+            relay.tell_of_silent_machines(feed.silent().into_iter().map(|standby| standby.name).collect());
             // Between two tries nothing fails, and the trouble stands.
             match (feed.is_heartbeat_refused() || feed.is_key_unusable(), &heartbeat) {
                 (true, Ok(_)) => {}
@@ -97,7 +103,7 @@ impl RunArgs {
             }
             heartbeat
         })?;
-        super::schedule::keep(feed.issuer().clone(), daemon.handle())?;
+        super::schedule::keep(feed.clone(), daemon.handle())?;
         listen(feed, daemon.handle())?;
         mirrors.start(&daemon.handle())?;
         info!("{} is ready", self.place.issuer.display());
@@ -105,12 +111,13 @@ impl RunArgs {
             let new: Self = rereader.read()?;
             refuse_changes([
                 ("issuer", new.place.issuer == self.place.issuer),
+                ("never_alone", new.standby == self.standby),
                 ("api", new.api.api == self.api.api),
                 ("mirror or serve", new.mirrors == self.mirrors),
             ])?;
             let links = new.links.specs(!new.mirrors.is_empty())?;
             locked(&running.tuner).change_links(links.clone())?;
-            if needs_receipts(&links) {
+            if is_shared && is_two_way(&links) {
                 control::keep_receipts(&running.handle);
             }
             Ok(())

@@ -1,12 +1,13 @@
 //! Signing each scheduled release plainly once its date has come: by `issuer run`, and before an export.
 
+use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
 use driftcast_core::node::Node;
 use driftcast_core::{Now, Timestamp};
-use driftcast_issuer::{Due, Issuer, Publication};
+use driftcast_issuer::{Due, Feed, Issuer, Publication};
 use tracing::{info, warn};
 
 use super::now;
@@ -44,7 +45,7 @@ pub(super) fn sign_due(issuer: &Issuer) {
 }
 
 /// Starts a thread that ends with the relay.
-pub(super) fn keep(issuer: Issuer, relay: Handle) -> Result<()> {
+pub(super) fn keep(feed: Arc<Feed>, relay: Handle) -> Result<()> {
     thread::Builder::new().name("schedule".into()).spawn(move || {
         let (mut told, mut clock, mut steady, mut was_held) =
             (Vec::new(), Clock::default(), SteadyTime::default(), false);
@@ -60,10 +61,10 @@ pub(super) fn keep(issuer: Issuer, relay: Handle) -> Result<()> {
                 );
             }
             was_held = is_held;
-            let is_due = dates.iter().any(|date| *date <= time);
+            let is_due = !feed.is_listening() && dates.iter().any(|date| *date <= time);
             if is_due {
                 // The other threads report a store that cannot be read.
-                let Due { published, withheld, .. } = issuer.sign_due(time).unwrap_or_default();
+                let Due { published, withheld, .. } = feed.issuer().sign_due(time).unwrap_or_default();
                 published.iter().for_each(|publication| info!("{}", describe(publication)));
                 let troubles = Vec::from_iter(withheld.iter().map(|(_, error)| error.to_string()));
                 troubles

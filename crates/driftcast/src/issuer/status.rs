@@ -13,7 +13,7 @@ use driftcast_store::RealDisk;
 
 use super::approvers::describe_panel;
 use super::troubles::Troubles;
-use super::{Reach, can_publish, date, held_keys, list, log, rollout};
+use super::{Reach, can_publish, date, held_keys, list, log, rollout, standby};
 
 #[derive(Debug, Args)]
 pub struct StatusArgs {
@@ -53,6 +53,12 @@ impl StatusArgs {
         let failure = outage.or_else(|| if may_write { store_failure(issuer) } else { issuer.check_store().err() });
         let is_out = failure.is_some() || issuer.is_without_store();
         let daemon = daemon.confirmed(issuer, is_out);
+        let has_daemon = daemon.issuer.is_some();
+        let would_confirm = may_write && !is_out && (has_daemon || standby::has_heartbeat_key(issuer));
+        let (silent, failure) = match would_confirm.then(|| issuer.silent_standbys()).transpose() {
+            Ok(silent) => (silent.unwrap_or_default(), failure),
+            Err(error) => (Vec::new(), Some(error)),
+        };
         let (down_mirrors, troubles) = (daemon.mirrors.clone(), daemon.all());
         let (Status { trust, classes, .. }, mut out) = (&status, stdout().lock());
         for warning in key_warnings(issuer, &status).chain(describe_restore(&status)).chain(describe_leftovers(&status))
@@ -74,6 +80,7 @@ impl StatusArgs {
                 "leftover_classes": status.leftovers,
                 "mirror_failures": down_mirrors,
                 "daemon_troubles": troubles,
+                "silent_machines": silent,
             });
             writeln!(out, "{json}")?;
         } else {
@@ -83,6 +90,12 @@ impl StatusArgs {
         }
         let mut alarms = alarms(&status);
         alarms.extend(troubles.into_iter().chain(tampering).chain(unread));
+        let silence = (!silent.is_empty()).then(|| IssuerError::Silent(silent).to_string());
+        match silence {
+            // Without a daemon, only an export would have confirmed anything.
+            Some(silence) if !has_daemon => eprintln!("warning: {silence}"),
+            silence => alarms.extend(silence),
+        }
         if let Some(failure) = failure {
             alarms.iter().for_each(|alarm| eprintln!("warning: {alarm}"));
             return Err(failure.into());

@@ -331,6 +331,10 @@ impl Store for Bucket {
         Ok(last.clone())
     }
 
+    fn last_head(&self) -> Option<Head> {
+        locked(&self.last_head).clone()
+    }
+
     fn swap(&self, old: Option<&Head>, new: Bytes) -> Result<bool> {
         if old.is_none() {
             self.check()?;

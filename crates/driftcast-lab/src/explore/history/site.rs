@@ -98,7 +98,13 @@ impl Site {
         self.machine.restore(backup, parts);
         match backup.filter(|_| level == Level::Blocks) {
             _ if parts == Parts::Data => {}
-            Some(backup) => self.machine.disk.set_identity(backup.identity),
+            Some(backup) => {
+                self.machine.disk.set_identity(backup.identity);
+                // A floor that goes back alone looks like one that the directory has left, so it may raise a doubt.
+                if parts == Parts::Floor && !self.is_shared() {
+                    self.update(|kept| kept.records.mishaps.extend([true_ms]));
+                }
+            }
             None => {
                 self.machine.disk.set_identity(true_ms as u64);
                 self.note_mishap(true_ms);

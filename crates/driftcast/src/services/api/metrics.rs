@@ -159,6 +159,13 @@ pub fn render(overview: &Overview, coverage: Option<&Coverage>) -> Result<String
         ["class"],
         faults,
     )?;
+    let silent = report.silent_machines.iter().map(|name| ([name.as_str()], 1.0));
+    page.add(
+        "issuer_silent_machine",
+        "1 while the issuer confirms nothing for want of its answer",
+        ["machine"],
+        silent,
+    )?;
     let stale = overview.opa_faults.keys().map(|class| ([class.as_str()], 1.0));
     page.add("stale_in_opa", "1 while OPA has something else in force than the device has", ["class"], stale)?;
     let retired = overview.retired_in_opa.iter().map(|class| ([class.as_str()], 1.0));

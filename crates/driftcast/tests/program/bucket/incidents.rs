@@ -63,6 +63,7 @@ fn a_bucket_that_was_restored_or_lost_gets_its_log_back_and_confirms_what_is_pub
             let backup = Machine::new(&fleet, &replacement, "backup");
             succeeds(&mut backup.command("resume"));
             succeeds(backup.command("move").args(["--state", STATE]));
+            backup.dismiss();
         }
         let first = Machine::first(&fleet, &server);
         let published = [b"deny 2", b"deny 3", b"deny 4", b"deny 5"].map(|it| first.publish("revocations", it));

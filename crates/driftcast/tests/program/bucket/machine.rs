@@ -32,13 +32,19 @@ impl Machine {
         machine
     }
 
-    /// Another machine, with this one's release and heartbeat keys.
+    /// Another machine, with this one's release and heartbeat keys. Others wait for it only once it runs a daemon.
     pub fn add(&self, fleet: &Fleet, server: &Server, name: &str) -> Self {
         let other = Self::new(fleet, server, name);
         let mut join = other.command("join");
-        join.args(["--state", STATE, "--trust"]).arg(self.dir.join("trust.json"));
+        join.args(["--never-alone", "--state", STATE, "--trust"]).arg(self.dir.join("trust.json"));
         succeeds(self.online_keys().iter().fold(&mut join, |join, key| join.arg("--key").arg(key)));
         other
+    }
+
+    /// Stops the others from waiting for this machine, which has no daemon.
+    pub fn dismiss(&self) {
+        let name = format!("{}:{}", rustix::system::uname().nodename().to_string_lossy(), self.dir.display());
+        succeeds(self.command("dismiss").arg(name));
     }
 
     pub fn online_keys(&self) -> Vec<PathBuf> {

@@ -54,5 +54,7 @@ fn two_issuers_keep_one_mirror_in_a_bucket_and_none_in_their_own_prefix() {
     let _gateway = gateway.start_as(&mut run);
     let problem = || gateway.status()["transports"][0]["problem"].to_string();
     wait_until("it refuses the place", || problem().contains("other files"));
+    fails(&mut second.command("status"), "no answer from");
+    first.dismiss();
     succeeds(&mut second.command("status"));
 }

@@ -82,6 +82,8 @@ fn an_issuer_moves_to_a_bucket_with_its_log_and_rotates_for_every_machine() {
         fs::copy(&key, second.dir.join("keys").join(key.file_name().unwrap())).unwrap();
     }
     let record = second.publish("list", &list(2));
+    assert_eq!(confirmed(&second), None);
+    first.dismiss();
     assert!(is_small(&record) && confirmed(&second) == record["version"].as_u64());
 }
 
@@ -137,6 +139,7 @@ fn a_publisher_that_dies_or_stalls_at_any_request_neither_holds_up_another_nor_u
     let first = Machine::first(&fleet, &server);
     let (second, gateway) = (first.add(&fleet, &server, "second"), fleet.device("gateway"));
     second.publish("list", &list(0));
+    first.dismiss();
     let _running = (second.run(at, &[]), gateway.start(&[udp(address(), &[at])]));
     let (mut edits, mut slowest) = (1.., Duration::ZERO);
     for (step, dies) in (0..).flat_map(|step| [(step, true), (step, false)]) {
@@ -203,6 +206,7 @@ fn an_outage_stops_publishing_and_confirming_but_not_relaying_or_a_publication_w
     let first = Machine::first(&fleet, &server);
     let (second, gateway) = (first.add(&fleet, &server, "second"), fleet.device("gateway"));
     second.publish("list", &list(0));
+    first.dismiss();
     second.proxy.set(|_| {
         thread::sleep(crate::support::DEADLINE);
         Fate::Cut
@@ -236,6 +240,7 @@ fn a_lost_bucket_is_filled_again_from_a_machine_and_a_lost_floor_raises_the_same
     let record = first.publish("list", &list(0));
     fails(first.command("move").args(["--state", "s3://fleet/elsewhere"]), "other machines may be using it");
     let second = first.add(&fleet, &server, "second");
+    first.dismiss();
     assert_eq!(confirmed(&second), record["version"].as_u64());
     fs::remove_dir_all(second.dir.with_added_extension("floor")).unwrap();
     succeeds(second.command("status").arg("--without-store"));
