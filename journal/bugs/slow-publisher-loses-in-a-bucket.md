@@ -14,6 +14,8 @@ Scripts: `slow_publisher_loses_to_another_machines_jobs`, `slow_runner_loses_to_
   revocation pays no request. With writes of up to 5 s, the slow one won after 9 races.
 - **Against a rival that never waits,** such as 0.2.0, no swap can win. The revocation is then signed without the bucket: after 20 s of losses if a daemon can send it, and otherwise after the 200 tries.
   Its machine cannot answer [calls](../roll-call.md) until the bucket has the release, so upgraded machines do not confirm the old version.
+- **Not with `--if-version`.** Two machines could then both be acknowledged on one version, so that fails after its 200 tries, and names `--without-store`
+  (`conditional_revocation_keeps_to_the_bucket`).
 - **Not built.** The loser could leave its release in an object for the winner to commit. 0.2.0 would not look there, and the winner's sweep could remove the release's files.
 - **A changed test.** The third script's rival was c853730, which may no longer share a bucket, and is now an urgent 0.2.0. Its slow machine now has a daemon, and a truck must get the revocation.
   A runner without a daemon exits with 3 there, and its release must be carried.

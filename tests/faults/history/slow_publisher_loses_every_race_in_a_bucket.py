@@ -10,9 +10,10 @@ MOST, races, one_at_a_time = 3 if CONTROL else 10_000, [], threading.Lock()
 
 
 def overtake(method, key):
-    if method == "PUT" and key.endswith("/catalog") and len(races) < MOST:
+    if method == "PUT" and key.endswith("/catalog"):
         with one_at_a_time:
-            races.append(earlier("8e85c00", f"issuer publish A badges {write(f'deny {len(races)}')} --urgent").returncode)
+            if len(races) < MOST:
+                races.append(earlier("8e85c00", f"issuer publish A badges {write(f'deny {len(races)}')} --urgent").returncode)
 
 
 init(), publish("A", "allow 17")
@@ -23,4 +24,6 @@ door.rule = overtake
 revoke = run(f"issuer publish B rev {write('deny 17')} --urgent", timeout=900)
 need(races.count(0) >= 3, "A did not publish")
 has_it = until(lambda: active("truck") == b"deny 17", 10)
+with one_at_a_time:
+    MOST = 0
 done(revoke.returncode == 0 and has_it, f"after {len(races)} races, the revocation exits with {revoke.returncode}: {last(revoke)}")

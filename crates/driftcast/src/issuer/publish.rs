@@ -76,6 +76,10 @@ struct DecisionArgs {
     /// Whether it had to be signed without the store.
     #[arg(skip)]
     was_outrun: Cell<bool>,
+
+    /// Whether it has a condition that only the store can decide, since another machine may name the same version.
+    #[arg(skip)]
+    needs_store: bool,
 }
 
 impl DecisionArgs {
@@ -123,8 +127,10 @@ impl DecisionArgs {
         let Some(start) = start.filter(|_| !self.dry_run) else {
             return Ok(Some(issuer.rehearse(&self.class, &decision, &progress)?));
         };
-        let publication = match departure::limit_races(issuer).decide(start, &decision, &progress) {
-            Err(error) if urgent && error.is_outrun() => {
+        let may_go_alone = urgent && !self.needs_store;
+        let racer = if may_go_alone { departure::limit_races(issuer) } else { issuer.clone() };
+        let publication = match racer.decide(start, &decision, &progress) {
+            Err(error) if may_go_alone && error.is_outrun() => {
                 eprintln!("warning: {error}, so this goes on without it");
                 self.was_outrun.set(true);
                 let alone = issuer.without_store();
@@ -327,7 +333,8 @@ pub struct PublishArgs {
 }
 
 impl PublishArgs {
-    pub fn run(self) -> Result<()> {
+    pub fn run(mut self) -> Result<()> {
+        self.decision.needs_store = !self.if_version.is_empty();
         let origin = super::get::origin(&self.if_version);
         let consent = Consent { origin, unheard: self.decision.unheard, ..Consent::default() };
         self.decision.with_issuer(consent, |issuer| self.publish(issuer))
