@@ -73,6 +73,14 @@ def check(E):
     def revoked(c, t0, t1, named=False):  # K8, K9: a class needs an urgent decision after `issuer revoke`
         return any(r['op'] == 'revoke' and r['t0'] < t1 and (not named or r['rc'] and c + ' ' in r['out']) and not any(a['c'] == c and a['urgent'] and r['t1'] < a['t0'] and a['t1'] < t0 for a in acked) for r in K['rotate'])
     def apart(c, t): return lately(['brestore'] + ['snapshot', 'split', 'crossed', 'rival', 'theft'] * (c == 'dis'), t - 1, t) or any(x['c'] == c and x['t0'] <= t <= x['t1'] + 40 for x in alone)
+    def decision(c, v): l = rel[c].get(v) or rel[c].get(v - 64); return l and (l['issued_unix_ms'], l['sha256'])  # which a rotation keeps; a staged version stands for its release
+    for e in acked:
+        if e['base'] and not forked(e['c'], e['t1']) and ',' not in e['base']: p = before(e['c'], e['got']['version']); claim('E1 --if-version replaces just that version', decision(e['c'], p['version']) == decision(e['c'], int(e['base'])), e, p)
+    for e in K['get']:
+        if not e['version']: continue
+        l = rel[e['c']].get(e['version']) or rel[e['c']].get(e['version'] - 64, {}).get('rollout'); claim('E1 get gives a release', l and l['sha256'] == e['sha'], e)
+        if not forked(e['c'], e['t1']): claim('E1 get gives the last acknowledged', not any(a['c'] == e['c'] and a['t1'] < e['t0'] and a['got']['version'] > e['version'] and not lost(a) and not a['alone'] and decision(e['c'], a['got']['version']) != decision(e['c'], e['version']) for a in acked), e)
+    for e in K['dismiss']: claim('S1 only a machine that is gone stays silent', e['rc'] == 0 and lately(['irestore', 'brestore'], 0, e['t1']), e, e['err'])
     def is_delegated(c): return c == 'maps' or c == 'dis' and 'rival' in K['run'][0]['args']['more']
     def may_have_missed(e): return e['alone'] or is_delegated(e['c']) or lately(['irestore', 'ifloor', 'brestore', 'snapshot'], 0, e['t1'])
     def gives_way(e): return e['earlier'] and e['op'] in ('rollback', 'halt') and e['urgent'] and may_have_missed(e)  # 0.2.0 makes up an urgent version for these
@@ -106,7 +114,11 @@ def check(E):
         claim('D14 no command hangs or panics', 'HUNG' not in e['err'] and 'panicked' not in e['err'], e)
         if e.get('step') == 'unapproved': claim('A1 A3 fewer approvers publish nothing', (e['rc'] == 1 or e['rc'] == -9 and lately(['ipower'], e['t0'], e['t1']) or bool(e['got'] and e['got'].get('unchanged'))) and all(l.get('note') != e['note'] for l in rel[e['c']].values()), e); continue
         if e.get('step') == 'submit' and e['rc'] == 0 and not skews: claim('A7 no proposal is taken over a later decision', apart(e['c'], e['t1']) or not any(f['c'] == e['c'] and f['got']['version'] < e['got']['version'] and born(e['got']) + 1 < f['t0'] for f in acked), e)
-        claim('C1 I9 I19 exit statuses', e['exit'] <= 0 or e['exit'] == 1 and e['err'].strip() or e['exit'] == 3 and e['alone'] and 'is saved' in e['err'], e, e['err'])
+        claim('C1 I9 I19 exit statuses', e['exit'] <= 0 or e['exit'] == 1 and e['err'].strip() or e['exit'] == 3 and e['alone'] and 'is saved' in e['err'] or e['exit'] == 4 and e['base'], e, e['err'])
+        if e['exit'] == 4: claim('E1 --if-version fails only after another decision', forked(e['c'], e['t1']) or any(w > int(e['base'].split(',')[0]) and born(l) < e['t1'] and decision(e['c'], w) != decision(e['c'], int(e['base'].split(',')[0])) for w, l in rel[e['c']].items()) or ',' in e['base'], e, e['err']); continue
+        if e['rc'] > 0 and '--if-version' in e['err'] and e['op'] == 'publish':
+            if 'reverses' in e['err']: claim('E2 only a file without --if-version is held against a revocation', not e['base'] and any(l['urgent'] for l in rel[e['c']].values()), e, e['err']); continue
+            claim('E1 --if-version is otherwise refused only in a conflict or after a restore', may_have_missed(e) or any(x['c'] == e['c'] and x['t0'] < e['t1'] for x in alone) or revoked(e['c'], e['t0'], e['t1']), e, e['err']); continue
         if e['rc'] > 0 and e['named']:
             claim('I7 I10 a refused rollback names revocations that it would undo', e['op'] == 'rollback' and (forked(e['c'], e['t1']) or all(v not in rel[e['c']] or v > e['target'] and rel[e['c']][v]['urgent'] or any(x['c'] == e['c'] for x in alone) for v in e['named'])) and not set(e['named']) <= set(e['undo']), e, e['err']); continue
         if e['rc'] > 0 and 'a revocation that is unknown here' in e['err']:
@@ -229,14 +241,16 @@ def check(E):
         return any(life(d, y) == life(d, t) and x < t for k in ('floor', 'both') for x, y, _ in spans[d, k])
     def wrong(d, t, sign): return any(x['d'] == d and x['error'] * sign > 0 and x['t'] < t and life(d, x['t']) == life(d, t) for x in K['clock'])
     enrol = {e['d']: e for e in K['enrol']}; seen = collections.defaultdict(list)  # (t0, t1, version or None, sha or None, event)
+    def is_unawaited(a): return K['run'][0]['args']['old'] or lately(['brestore'], 0, a['t1'])  # 0.2.0 calls no roll, and a restored bucket may have an old one
     def superseded_at(c, v):
-        l = rel[c][v]; return min((a['t1'] for a in acked if a['c'] == c and not a['alone'] and not lost(a) and not any(x['kind'] == 'rival' and x['routine'] == a['got'] and x['urgent']['version'] == v for x in K['forgotten']) and a['t0'] > born(l) and a['got']['version'] > v), default=INF)
+        l = rel[c][v]; return min((a['t1'] for a in acked if a['c'] == c and not (a['alone'] and is_unawaited(a)) and not lost(a) and not any(x['kind'] == 'rival' and x['routine'] == a['got'] and x['urgent']['version'] == v for x in K['forgotten']) and a['t0'] > born(l) and a['got']['version'] > v), default=INF)
     superseded_at = functools.cache(superseded_at)
+    def has_never_run(d, t): since = max(x['t'] for x in K['enrol'] if x['d'] == d and x['t'] < t); return not any(x['d'] == d and since < x['t'] < t - 1 for x in K['ready'] + K['import'])  # it has yet to save what it knows of its clock
     def may_be_forgotten(c, v):  # whether the last revocation up to this version was made while its signers were apart
         u = rel[c].get(max((w for w, l in rel[c].items() if w <= v and l['urgent'] and not l['resigned'] and 'general' not in l), default=0)); thefts = [x['t'] for x in K['stolen'] if x['got'] == u]
         return bool(u) and (bool(thefts) or apart(c, dated.get((c, u['issued_unix_ms']), dict(t1=born(u)))['t1']))
-    def is_left_behind(c, v, t):  # runbook 3: `revoke`, and the rotation of a restored issuer, may not sign this release again
-        return any(r['t0'] < t and born(rel[c][v]) < r['t1'] and (r['op'] == 'revoke' or lately(['irestore', 'ifloor', 'snapshot', 'brestore'], born(rel[c][v]), r['t1'])) for r in K['rotate'])
+    def is_left_behind(c, v, t):  # runbook 3: `revoke`, and the rotation of a restored issuer, may not sign this release again. None does in a delegated class
+        return any(r['t0'] < t and born(rel[c][v]) < r['t1'] and (r['op'] == 'revoke' or c == 'dis' and is_delegated(c) or lately(['irestore', 'ifloor', 'snapshot', 'brestore'], born(rel[c][v]), r['t1'])) for r in K['rotate'])
     for e in K['status']:
         d, g = e['d'], e['got']; swapping = during(d, ('wipe', 'restore', 'floor', 'power'), e['t0'], e['t1'])
         claim('C2 status answers', bool(g) or swapping, e)
@@ -266,7 +280,8 @@ def check(E):
             if not l: continue
             claim('T3 current is the newest known', s['state'] != 'current' or s['newest_version'] == v, e, c); t = l['issued_unix_ms'] / 1e3
             claim('T2 age is not too low', s['age_s'] is None or e['t0'] - t - .02 <= s['age_s'] or bool(skews) and e['t0'] - dated.get((c, l['issued_unix_ms']), e)['t1'] - .02 <= s['age_s'], e, (c, e['t0'] - t, g['clock'], g['daemon'], s))
-            if not skew(e['t1'], 1) and not wrong(d, e['t1'], 1) and not wrong(d, e['t1'], -1): claim('T2 age is known and not too high', s['age_s'] is not None and s['age_s'] <= e['t1'] - t + 1, e, (c, e['t1'] - t, g['clock'], s))
+            if g['clock'] == 'unknown' and has_never_run(d, e['t0']): pass
+            elif not skew(e['t1'], 1) and not wrong(d, e['t1'], 1) and not wrong(d, e['t1'], -1): claim('T2 age is known and not too high', s['age_s'] is not None and s['age_s'] <= e['t1'] - t + 1, e, (c, e['t1'] - t, g['clock'], s))
             if s['confirmed_age_s'] is not None: claim('T3 confirmed only while newest', e['t0'] - s['confirmed_age_s'] <= superseded_at(c, v) + .02 + min(skew(superseded_at(c, v), 1, c), 90), e, (c, s, superseded_at(c, v)))
         if g.get('faults') is not None and not during(d, ('reload',), e['t0'], e['t1']):
             unwell = [c for c, s in g['classes'].items() if s['state'] not in ('relaying', 'retired') and (s['version'] is None or s['missing_urgent_version'] or s['state'] in ('rejected', 'disputed', 'no-room'))]
@@ -359,7 +374,7 @@ def check(E):
     for e in K['size']: claim('D8 the cap', e['bytes'] <= enrol[e['d']]['cap'] * 1e6 or during(e['d'], ('restore',), e['t'] - 1, e['t']), e)
     for e in K['bill']: claim('L10 L12 the bill is within the budget', e['bytes'] <= enrol[e['d']]['budget'] * (1 + sum(x < e['t'] for k in ('wipe', 'restore', 'nodata', 'both') for x, y, _ in spans[e['d'], k])), e)
     for a, e in zip([None] + K['head'], K['head']):
-        claim('M6 the head is whole and never goes back', e['tops'] and all(e['tops'].get(c, 0) >= v or c not in e['tops'] and v >> 40 <= e['tops'][''] for c, v in (a and a['tops'] or {}).items()), e, a and a['tops'] and e['tops'] and {c: (v, e['tops'].get(c)) for c, v in a['tops'].items() if e['tops'].get(c, 0) < v})
+        claim('M6 the head is whole and never goes back', e['tops'] and all(e['tops'].get(c, 0) >= v or (c not in e['tops'] or c == 'dis' and is_delegated(c)) and v >> 40 <= e['tops'][''] for c, v in (a and a['tops'] or {}).items()), e, a and a['tops'] and e['tops'] and {c: (v, e['tops'].get(c)) for c, v in a['tops'].items() if e['tops'].get(c, 0) < v})
         for x in e['missing']: claim('M6 the head names no missing statement', any(f['name'] == x and f['t'] < e['t'] for f in K['deleted']), e)
         for x in a['missing'] if a else ():
             if gone := [f['t'] for f in K['deleted'] if f['name'] == x and f['t'] < a['t']]: claim('M7 a deleted statement is back within a minute', e['t'] < gone[-1] + 62, a, e['t'] - gone[-1])
@@ -371,7 +386,7 @@ def check(E):
             if v in rel[c]: claim('V4 no more are current than know the release', x['current'] <= visitors + sum(s is None or s is False or (s.get('newest_version') or 0) >= v or during(d, ('wipe', 'restore', 'floor', 'kill', 'clock', 'cache'), rel[c][v]['issued_unix_ms'] / 1e3, e['t']) or e['truth'][d]['epoch'] > v >> 40 for d, s in truth.items()), e, (x, {d: s and s.get('newest_version') for d, s in truth.items()}))
             if e['final'] and e['want'].get(c) == v and all(s and s['state'] in ('current', 'retired', 'relaying', 'rejected') and general(c, s['newest_version']) == v for s in truth.values()):
                 states = collections.Counter(s['state'] for s in truth.values() if (s['version'] or 0) < v); ros = collections.Counter((s.get('rollout') or {}).get('state') for s in truth.values() if s['state'] != 'relaying')
-                claim('V3 V4 the report has the settled truth', x['current'] >= len(truth) - states['rejected'] and x['rejected'] == states['rejected'], e, (x, dict(states), dict(ros)))
+                claim('V3 V4 the report has the settled truth', 0 <= x['current'] - (len(truth) - states['rejected'] - states['relaying']) <= visitors + states['relaying'] * bool(K['run'][0]['args']['old']) and x['rejected'] == states['rejected'], e, (x, dict(states), dict(ros)))
                 if 'rollout' in rel[c].get(v, ()) and not visitors: claim('V6 the report has the settled stage', x['staged'] and (x['staged']['running'], x['staged']['rejected'], x['staged']['waiting']) == (ros['active'], ros['rejected'], ros['scheduled'] + ros['awaits-time'] + ros['fetching'] + ros['blocked']), e, (x, dict(ros)))
         if e['final']: claim('V1 V2 the report has each newest release', not (lack := {c: w for c, w in e['want'].items() if (c, w) not in {(x['c'], x['version']) for x in e['rows']} and not rel[c].get(w, {}).get('retires')}), e, lack)
     runs = collections.defaultdict(list)
@@ -439,7 +454,7 @@ def check(E):
         for x in K['ilog']:
             if x['t1'] < e['t']: claim('A5 a proposal publishes nothing before submit', all(l.get('note') != e['note'] for l in x['lines']), e)
     for e in K['coverage']:
-        for x in e['rows'] if e['final'] and not skews else ():
+        for x in e['rows'] if e['final'] and not skews and not [s for s in K['start'] if s['d'] == 'g2' and s['t'] < e['t']][-1]['earlier'] else ():  # 0.2.0 times a repeat from its arrival
             if x.get('since') is not None and x['version'] in rel[x['c']]: claim('V5 the report counts from publication', e['t0'] - 2 <= born(rel[x['c']][x['version']]) + x['since'] <= e['t1'] + 2, e, x)
     # ---- a small revocation in a quiet fleet. "At once" is 15 s here, for a busy machine; a reader of static files polls every 3 s
     for e in K['ping']:
@@ -478,7 +493,7 @@ def doctor(E, base):
             'R3 a promotion only widens the standing rollout': lambda F: decided(F, 'promote', True)['rollout'].update(stage='group:z'), 'R1 R8 the terms are those asked for': lambda F: decided(F, 'publish', True)['rollout'].update(not_before_unix_ms=5000),
             'L10 L12 the bill is within the budget': lambda F: pick(F, kind('bill', d='j1'), 0).update(bytes=1000001), 'M6 the head is whole and never goes back': lambda F: pick(F, kind('head'))['tops'].update(rev=1),
             'M6 the head names no missing statement': lambda F: pick(F, kind('head'))['missing'].append('x'), 'V3 each guest counts once': lambda F: report(F, bool).update(behind=3),
-            'V4 no more are current than know the release': lambda F: report(F, bool).update(current=7), 'V3 V4 the report has the settled truth': lambda F: report(F, lambda x: x['current'] == 4).update(current=3, behind=1),
+            'V4 no more are current than know the release': lambda F: report(F, bool).update(current=7), 'V3 V4 the report has the settled truth': lambda F: report(F, lambda x: x['current'] == 2).update(current=3),
             'V6 the report has the settled stage': lambda F: [x['staged'].update(running=9) for e in F if e['k'] == 'coverage' for x in e['rows'] if x['staged']], 'C4 a missing urgent version is remembered': forget,
             'A9 audit passes an honest log': lambda F: pick(F, kind('audit', lie=None), 0).update(rc=1), 'A9 audit fails a log that lacks a line': lambda F: pick(F, kind('audit', lie='removed'), 0).update(rc=0),
             'A8 each acknowledged release has a proven line': lambda F: pick(F, kind('audit', lie=None), 0)['lines'].__delitem__(slice(3, 12))})
@@ -493,6 +508,8 @@ def doctor(E, base):
     lies.update({'R1 R4 staging and halting keep the general bundle / without the bucket': cut_off_halt, 'I20 an outage revocation conflicts with one made meanwhile': lambda F: pick(F, kind('crossed', named=True)).update(named=False),
             'I7 an outage release costs no version to go back to': lambda F: pick(F, kind('crossed', rc=0)).update(rc=1), 'D4 no dispute without a conflict': lambda F: pick(F, lambda e: shown(e) and e['got']['classes'].get('dis', {}).get('version'), 0)['got']['classes']['dis'].update(state='disputed', note='')})
     lies['I10 an urgent rollback that may undo a revocation needs --unheard'] = lambda F: pick(F, lambda e: e['k'] == 'decide' and e['rc'] == 0 and e['unheard'] and e['alone']).update(unheard=False)
+    def stale(F): e = pick(F, lambda e: e['k'] == 'decide' and e['rc'] == 0 and e['base'] and e['c'] == 'rev' and not e['alone'] and not e['got'].get('unchanged'), .9); e.update(base=str(pick(F, kind('decide', c='rev', rc=0), 0)['got']['version']))
+    lies.update({'E1 --if-version replaces just that version': stale, 'E1 get gives a release': lambda F: pick(F, kind('get', rc=0)).update(sha='5' * 64)})
     def unname(F): pick(F, lambda e: e['k'] == 'decide' and e['op'] == 'rollback' and e['rc'] == 0 and e['undo']).update(urgent=False, undo=[])
     lies.update({'I10 a rollback undoes only the revocations that were chosen': unname, 'I4 I9 a mistake is refused': lambda F: pick(F, kind('mistake', kind='I4')).update(rc=0),
             'C3 C9 faults has each class that is not in force': lambda F: [e['got'].update(faults={}) for e in F if e['k'] == 'status' and e['got']]})

@@ -220,9 +220,11 @@ def by_panel(d, op, c, args, flags, i, kill):
     if approved and x > .8: old = r.choice(approved); q = cli('issuer', 'submit', d, old[0], '--json'); rec('resubmit', m=d, c=old[1], version=old[2], got=parsed(q), **q)
     if p['rc'] == 0: approved.append((file, c, json.loads(p['out'])['version']))
     return end(p, 'submit')
-def decide(m, c, op='publish', urgent=False, body=None, target=None, kill=None, dry=False, alone=False, stage=(), date=None, meanwhile=None, undo=(), unheard=False):
+def decide(m, c, op='publish', urgent=False, body=None, target=None, kill=None, dry=False, alone=False, stage=(), date=None, meanwhile=None, undo=(), unheard=False, base=None):
     f, i = FEEDS[c], next(serial); flags = ['--json'] + ['--urgent'] * urgent + ['--dry-run'] * dry + ['--without-store'] * alone + ['--unheard'] * unheard + [f'--stage={x}' for x in stage] + [f'--note=n{i}']; facts = {}
+    if base is not None: flags += ['--if-version', base]
     if undo: flags += ['--undo', ','.join(map(str, undo))]
+    asked = date
     if date and offsets.get(m, 0) > 0: date += offsets[m] + 3600 * (offsets[m] > 5)  # an operator reads the date off that machine's clock, which refuses one that it has passed
     if date: flags += ['--not-before', time.strftime('%Y-%m-%dT%H:%M:%SZ', time.gmtime(date))]; dates.append(date)
     if op == 'publish':
@@ -239,7 +241,7 @@ def decide(m, c, op='publish', urgent=False, body=None, target=None, kill=None, 
     with using.setdefault(m, Use()): r = by_panel(d, op, c, args, flags, i, kill) if c in PANEL else cli('issuer', op.replace('halt', 'rollback'), d, c, *args, *flags, kill_after=kill)
     r['exit'] = r['rc']; r['rc'] *= r['rc'] != 3  # 3 is signed and saved, so every claim about an acknowledged release holds for it
     named = re.search(r'--undo ([\d,]+)', r['err']); named = named and [int(v) for v in named[1].split(',')]
-    got = parsed(r); rec('decide', undo=undo, unheard=unheard, named=named, m=m, c=c, op=op, urgent=urgent, dry=dry, alone=alone, target=target, stage=stage, date=date, note=f'n{i}', got=got, **facts, **r)
+    got = parsed(r); rec('decide', undo=undo, unheard=unheard, base=base, named=named, m=m, c=c, op=op, urgent=urgent, dry=dry, alone=alone, target=target, stage=stage, date=date, note=f'n{i}', got=got, **facts, **r)
     if got and r['rc'] == 0 and not dry:
         f.staged = 'rollout' in got; last[c] = got
         if f.staged and body: f.pending = body
@@ -248,10 +250,16 @@ def decide(m, c, op='publish', urgent=False, body=None, target=None, kill=None, 
     if op == 'publish': os.remove(f'in/{i}')
     if m == 'CI': shutil.rmtree(d); shutil.rmtree(d + '.floor', ignore_errors=True)
     if named and not undo and f.r.random() < .6: decide(m, c, op, urgent=True, target=target, alone=alone, unheard=unheard, undo=named[f.r.random() < .3:] or named)
+    elif meant := re.search(r'pass --if-version ([\d,]+)', r['err']): return decide(m, c, urgent=urgent, body=body, dry=dry, alone=alone, stage=stage, date=asked, base=meant[1])  # the load's files are meant as they are
     elif ways := re.findall(r'(?m)^  \S+ issuer rollback .*', r['err']):
         insists = '--unheard' in f.r.choice(ways); return decide(m, c, op, urgent=insists, target=target, alone=alone, undo=undo, unheard=insists)
     elif 'with --urgent' in r['err'] and r['rc'] == 1 and not dry and f.r.random() < .5: decide(m, c, urgent=True)  # the operator does as the refusal says
     return r['rc']
+def edit(m, c, **how):  # as a service does: read the class, and replace just that version
+    path = f'in/got{next(serial)}'
+    with using[m]: r = cli('issuer', 'get', m, c, path)
+    v = r['rc'] == 0 and re.search(r'\d+', r['out'])[0]; rec('get', m=m, c=c, version=v and int(v), sha=v and sha(open(path, 'rb').read()), **r)
+    if v: os.remove(path); time.sleep(random.choice([0, 0, .5, 2])); decide(m, c, base=v, **how)
 def unstored(m, got, r):  # runbook 9
     c, v = got['class'], got['version']
     if r['exit'] == 0:
@@ -277,6 +285,7 @@ def publisher(r, loading):
         elif f.staged and y < .75 and f.pending: decide(m, c, body=f.pending, date=int(now() + r.choice([4, 15, 3600])), kill=kill)
         elif c not in PANEL and 'race' in FAULTS and r.random() < .04: decide(m, c, stage=stage() if y < A.rollouts else (), meanwhile=lambda: thread(lambda: decide('M' if m == 'M' else r.choice(MACHINES), c, urgent=True)).join(5))
         elif not kw['urgent'] and c not in PANEL and r.random() < A.rollouts: y = r.random(); decide(m, c, stage=stage() if y < .7 else (), date=int(now() + r.choice([2, 4, 8, 15, 3600])) if y > .45 else None, kill=kill)
+        elif c not in PANEL and m != 'CI' and program(m) == BIN and r.random() < .25: edit(m, c, **kw)
         elif r.random() < A.undo and f.versions: decide(m, c, 'rollback', target=r.choice(f.versions[-r.choice([2, 4, 14]):]), **kw)
         elif x < .03 and f.past: decide(m, c, body=r.choice(f.past), **kw)
         elif x < .06 and 'retire' in FAULTS: decide(m, c, 'retire', **kw)
@@ -621,7 +630,7 @@ def forget(kind, r):  # a revocation of `dis` goes out, and then a routine relea
     decide('A', 'dis', urgent=True)
 def crossed(r):  # runbook 9: A loses the bucket, and B publishes and revokes in `dis`, which A's daemon may overhear. Then A revokes, or halts its rollout
     if not N['B'].busy.acquire(timeout=10): return
-    halts = r.random() < .3 and decide('A', 'dis', stage=['50%']) == 0; outage(['A'], True); time.sleep(.5)
+    halts = r.random() < .5 and decide('A', 'dis', stage=['50%']) == 0; outage(['A'], True); time.sleep(.5)
     made = [last['dis'] for urgent in (False, True) if decide('B', 'dis', urgent=urgent) == 0]; time.sleep(r.choice([0, 2, 2]))
     u = decide('A', 'dis', 'halt' if halts else 'publish', urgent=True, alone=True, unheard=halts) == 0 and last['dis']; time.sleep(3); outage(['A'], False); t0 = now()
     if u and made and made[-1]['urgent']:
@@ -824,6 +833,7 @@ def main():
         end = now() + A.load
         while now() < end: time.sleep(3); issuer_status(R.choice(MACHINES)); mistake(R.choice(MACHINES))
         loading.clear(); [t.join() for t in ts]; [fault('ikill', n, R) for n in issuers if {'islow', 'ifast'} & FAULTS]; rec('quiet'); time.sleep(2 + max([0] + [d + 1 - now() for d in dates if d < now() + 60]))
+        for x in (issuer_status('A')[1] or {}).get('silent_machines', ()): rec('dismiss', **cli('issuer', 'dismiss', 'A', x['id']))  # a restored machine is a new one
         for m in MACHINES * 2 + ['M']:  # the operator publishes again only what `issuer status` names
             _rc, got = issuer_status(m)
             for c in got['classes'] if got else ():
