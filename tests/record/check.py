@@ -117,7 +117,7 @@ def check(E):
         claim('C1 I9 I19 exit statuses', e['exit'] <= 0 or e['exit'] == 1 and e['err'].strip() or e['exit'] == 3 and e['alone'] and 'is saved' in e['err'] or e['exit'] == 4 and e['base'], e, e['err'])
         if e['exit'] == 4: claim('E1 --if-version fails only after another decision', forked(e['c'], e['t1']) or any(w > int(e['base'].split(',')[0]) and born(l) < e['t1'] and decision(e['c'], w) != decision(e['c'], int(e['base'].split(',')[0])) for w, l in rel[e['c']].items()) or ',' in e['base'], e, e['err']); continue
         if e['rc'] > 0 and '--if-version' in e['err'] and e['op'] == 'publish':
-            if 'reverses' in e['err']: claim('E2 only a file without --if-version is held against a revocation', not e['base'] and any(l['urgent'] for l in rel[e['c']].values()), e, e['err']); continue
+            if re.search('reverses|only overheard', e['err']): claim('E2 only a file without --if-version is held against a revocation', not e['base'] and any(l['urgent'] for l in rel[e['c']].values()), e, e['err']); continue
             claim('E1 --if-version is otherwise refused only in a conflict or after a restore', may_have_missed(e) or any(x['c'] == e['c'] and x['t0'] < e['t1'] for x in alone) or revoked(e['c'], e['t0'], e['t1']), e, e['err']); continue
         if e['rc'] > 0 and e['named']:
             claim('I7 I10 a refused rollback names revocations that it would undo', e['op'] == 'rollback' and (forked(e['c'], e['t1']) or all(v not in rel[e['c']] or v > e['target'] and rel[e['c']][v]['urgent'] or any(x['c'] == e['c'] for x in alone) for v in e['named'])) and not set(e['named']) <= set(e['undo']), e, e['err']); continue

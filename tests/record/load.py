@@ -224,7 +224,7 @@ def decide(m, c, op='publish', urgent=False, body=None, target=None, kill=None, 
     f, i = FEEDS[c], next(serial); flags = ['--json'] + ['--urgent'] * urgent + ['--dry-run'] * dry + ['--without-store'] * alone + ['--unheard'] * unheard + [f'--stage={x}' for x in stage] + [f'--note=n{i}']; facts = {}
     if base is not None: flags += ['--if-version', base]
     if undo: flags += ['--undo', ','.join(map(str, undo))]
-    asked = date
+    def again(date=date, **more): return decide(m, c, op, urgent=urgent, body=body, dry=dry, alone=alone, stage=stage, date=date, **more)
     if date and offsets.get(m, 0) > 0: date += offsets[m] + 3600 * (offsets[m] > 5)  # an operator reads the date off that machine's clock, which refuses one that it has passed
     if date: flags += ['--not-before', time.strftime('%Y-%m-%dT%H:%M:%SZ', time.gmtime(date))]; dates.append(date)
     if op == 'publish':
@@ -250,7 +250,8 @@ def decide(m, c, op='publish', urgent=False, body=None, target=None, kill=None, 
     if op == 'publish': os.remove(f'in/{i}')
     if m == 'CI': shutil.rmtree(d); shutil.rmtree(d + '.floor', ignore_errors=True)
     if named and not undo and f.r.random() < .6: decide(m, c, op, urgent=True, target=target, alone=alone, unheard=unheard, undo=named[f.r.random() < .3:] or named)
-    elif meant := re.search(r'pass --if-version ([\d,]+)', r['err']): return decide(m, c, urgent=urgent, body=body, dry=dry, alone=alone, stage=stage, date=asked, base=meant[1])  # the load's files are meant as they are
+    elif (meant := re.search(r'--if-version ([\d,]+)\s*$', r['err'])) and r['rc'] == 1 and meant[1] != base: return again(base=meant[1], unheard=unheard)  # the load's files are meant as they are
+    elif 'needs --unheard too' in r['err'] and urgent and not unheard: return again(base=base, unheard=True)
     elif ways := re.findall(r'(?m)^  \S+ issuer rollback .*', r['err']):
         insists = '--unheard' in f.r.choice(ways); return decide(m, c, op, urgent=insists, target=target, alone=alone, undo=undo, unheard=insists)
     elif 'with --urgent' in r['err'] and r['rc'] == 1 and not dry and f.r.random() < .5: decide(m, c, urgent=True)  # the operator does as the refusal says
