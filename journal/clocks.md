@@ -152,7 +152,9 @@ A wrong age is a wrong answer, and an unknown one is not, so the second option i
 floor would otherwise wait for as long as its clock was fast. But the clock then counts as `unknown`, across restarts and boots, until a time service confirms it.
 `two_clocks_that_go_back_alike_after_days_off_give_no_time` gave a time that was two days early, and now gives none.
 
-Time that the device itself added at a boot, because its two clocks disagreed, can still be taken away without that mark. A clock that has stopped and is set again starts afresh, as any such clock does.
+Time that the device itself added at a boot, because its two clocks disagreed, can still be taken away without that mark. History seed 71159, with rollouts, showed that heartbeats took
+away more than that: they also bore out a step of 5 s from before the boot, and an age was 2 s low. They now remove only what that start added. A restart in between forgets the amount, and leaves the old rule.
+A clock that has stopped and is set again starts afresh, as any such clock does.
 
 Exempting steps of over a year was considered, since it would have spared a hardware clock that once read decades ahead. It lost because the two runs are the same at any size.
 The price is that such a device, if it is set by hand and never meets a time service, fails `--max-age` for good.

@@ -277,7 +277,7 @@ impl Clock {
     }
 
     fn believe_wall(&mut self) {
-        (self.kept_ms, self.is_timed, self.lone_step) = (self.wall_ms, true, LoneStep::None);
+        (self.kept_ms, self.is_timed, self.lone_step, self.doubted_ms) = (self.wall_ms, true, LoneStep::None, 0);
     }
 
     /// Takes the date of a statement that had been heard by `now`. One that is far ahead of the kept time does not bear
@@ -313,8 +313,14 @@ impl Clock {
         if is_set_forward || is_set_back {
             // A clock that had stopped, and has been set since, owes nothing to its earlier steps.
             self.is_set_back &= self.is_timed;
-            self.is_set_back |= self.kept_ms - self.doubted_ms > self.wall_ms + WILD_MS;
+            let (has_added, undoubted_ms) = (self.doubted_ms > 0, self.kept_ms - self.doubted_ms);
+            let is_wild = undoubted_ms > self.wall_ms + WILD_MS;
+            self.is_set_back |= is_wild;
             self.believe_wall();
+            // Heartbeats may take away what this start added, but bear out no smaller step back from before it.
+            if is_set_back && !is_wild && has_added {
+                self.kept_ms = self.kept_ms.max(undoubted_ms);
+            }
         }
 
         self.witness_heartbeat(now, time, paced_ms.is_some());
