@@ -25,6 +25,14 @@ newest that the device has from its key. So a parcel that is older than the rest
 A bare `adopt` is refused. Letting it succeed and leave the classes waiting would have stripped every truck that an existing script moves to another disk, with exit status 0.
 The flag for a move is called `--never-restored`, because that is what the operator asserts, and it also fits a floor that was made without `init`.
 
+## A new file with old news
+
+A model that tested this exported a parcel from a gateway that had been cut off. The file was new, as the runbook asked, but its heartbeat was from before the revocation, and the revoked bundle came back
+(`adopt_believes_a_fresh_export_of_old_news`). I had taken the date of the export for the date of the heartbeat, which holds only for `issuer export`.
+
+A limit on the heartbeat's age would not help: this one was seconds old, and an honest parcel may travel for days. So `device export` now marks its parcels, and `adopt` refuses those. The mark is a payload that no release
+names, since 0.2.0 refuses a new field and passes over such a payload. Marking the issuer's parcels instead would have refused those of an issuer that still runs 0.2.0. A gateway of 0.2.0 makes no mark.
+
 ## What is left
 
 The operator can name a parcel that is older than something which the truck had. The truck has lost exactly the record that would show this.

@@ -16,6 +16,8 @@ const FORMAT: u8 = 1;
 /// The most that a parcel's statements take. It is room for every class's releases and thousands of rotations.
 const MAX_STATEMENT_BYTES: u64 = 4_000_000;
 const MAX_NUMBER_BYTES: u64 = 10;
+/// A payload that no release names, so every importer passes over it.
+const SECOND_HAND: Bytes = Bytes::from_static(b"exported by a device");
 
 /// Nothing in a parcel is trusted: a node checks it as it would check frames.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,6 +107,17 @@ impl Parcel {
 }
 
 impl OpenParcel {
+    /// Marks it as a device's export, whose heartbeat may be much older than the file. This guards only against mistakes.
+    pub fn second_hand(mut self) -> Self {
+        self.payloads.push(ParcelPayload { bytes: SECOND_HAND, merkle_cap: None }.into());
+        self
+    }
+
+    /// Whether it has the mark of [`Self::second_hand`].
+    pub fn is_second_hand(&self) -> bool {
+        self.payloads.last().is_some_and(|last| last.sha256 == memo::sha256(&SECOND_HAND))
+    }
+
     /// Checks a parcel's file from end to end, and notes where its payloads are.
     pub fn read(mut file: Blob) -> Result<Self, ParcelError> {
         let summed = file.split_to(file.len().saturating_sub(32));

@@ -211,7 +211,7 @@ fn answer(client: &UnixStream, socket: &str, proof: Option<String>, handle: &Han
             serde_json::to_vec(&report)?
         }
         Request::Receipts => serde_json::to_vec(&handle.with_node(|node, now| node.ask_for_receipts(now).cloned())?)?,
-        Request::Export => return Ok(Body::Parcel(handle.export()?)),
+        Request::Export => return Ok(Body::Parcel(handle.export()?.second_hand())),
     }))
 }
 

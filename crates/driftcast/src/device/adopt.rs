@@ -19,7 +19,7 @@ pub struct AdoptArgs {
     #[command(flatten)]
     place: Place,
 
-    /// After a restore or a lost floor: a parcel that was exported after the device last received anything. Give the
+    /// After a restore or a lost floor: a parcel that `issuer export` wrote after the device last received anything. Give the
     /// issuer's, and that of each delegate of its classes
     #[arg(long, value_name = "FILE", conflicts_with_all = ["never_restored", "image"])]
     parcel: Vec<PathBuf>,

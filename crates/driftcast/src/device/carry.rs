@@ -49,9 +49,15 @@ pub fn import(args: &CarryArgs, rereader: Rereader) -> Result<()> {
 pub fn import_newest(place: &Place, files: &[PathBuf], rereader: Rereader) -> Result<()> {
     let mut all = OpenParcel { statements: Vec::new(), payloads: Vec::new() };
     for file in files {
-        let (_, OpenParcel { statements, payloads }) = open(file)?;
-        all.statements.extend(statements);
-        all.payloads.extend(payloads);
+        let (_, parcel) = open(file)?;
+        ensure!(
+            !parcel.is_second_hand(),
+            "nothing was changed: {} is from `device export`, and that device may have missed a revocation. Bring one \
+             from `issuer export`",
+            file.display()
+        );
+        all.statements.extend(parcel.statements);
+        all.payloads.extend(parcel.payloads);
     }
     bring(place, &Source::Newest, &all, "the parcels", rereader)
 }

@@ -29,7 +29,7 @@ pub fn export(args: &CarryArgs) -> Result<()> {
         None => {
             let parcel = as_owner(&paths, MakesFloor(false), |paths| {
                 refuse_damaged_settings(&paths.data)?;
-                Ok(export.open_with(|key| RealDisk.open(&paths.cached(key)).ok()))
+                Ok(export.open_with(|key| RealDisk.open(&paths.cached(key)).ok()).second_hand())
             })?;
             files::write_parcel_with(&args.file, |file| parcel.write(file))?
         }

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use driftcast_core::sha256;
 use driftcast_core::statement::{Draw, FleetId};
+use tracing::warn;
 
 /// The draw of the device in `data`, which is the same after a wipe. `None` if clones of this machine might share it, since
 /// a stage of 5% would then reach all of them or none.
@@ -19,7 +20,11 @@ pub fn lasting_draw(fleet: FleetId, data: &Path) -> Option<Draw> {
 /// The operator's serial number, or else the hardware's. The machine id alone is not enough, because disk images often
 /// have one. It is added in case a maker has given all its boards the same numbers.
 fn identity(root: &Path) -> Option<String> {
-    read(root.join("etc/driftcast/serial")).or_else(|| {
+    let serial = root.join("etc/driftcast/serial");
+    if let Some(Err(error)) = serial.exists().then(|| fs::read(&serial)) {
+        warn!("cannot read {}, so a wipe may move this device out of a stage: {error}", serial.display());
+    }
+    read(serial).or_else(|| {
         let board = read(root.join("sys/firmware/devicetree/base/serial-number"));
         let cards = entries(root, "sys/bus/mmc/devices").filter_map(|card| read(card.join("cid")));
         let addresses = entries(root, "sys/class/net").filter_map(|interface| burnt_in_address(&interface));
