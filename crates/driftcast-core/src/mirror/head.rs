@@ -170,9 +170,21 @@ impl StatementFile {
         format!("{STATEMENTS}/{}-{}", hex::encode(self.mark), self.version.0)
     }
 
-    /// Whether the file at `path` is named for the same statement, whatever version its name gives.
-    pub fn has_mark_of(&self, path: &str) -> bool {
-        path.starts_with(&format!("{STATEMENTS}/{}-", hex::encode(self.mark)))
+    /// The file that has exactly this path.
+    pub fn at(path: &str) -> Option<Self> {
+        let (mark, version) = path.strip_prefix(STATEMENTS)?.strip_prefix('/')?.split_once('-')?;
+        let file = Self { mark: hex::FromHex::from_hex(mark).ok()?, version: Version(version.parse().ok()?) };
+        (file.path() == path).then_some(file)
+    }
+
+    /// The version in its name.
+    pub fn version(&self) -> Version {
+        self.version
+    }
+
+    /// Whether `other` names the same statement with another version, which shows that one of the names is damaged.
+    pub fn is_misnamed_as(&self, other: Self) -> bool {
+        self.mark == other.mark && self.version != other.version
     }
 
     /// The statement in `bytes`, if it is the one that is named.

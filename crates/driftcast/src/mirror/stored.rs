@@ -9,7 +9,7 @@ use driftcast_core::{Timestamp, Version};
 
 use super::site::Site;
 
-/// How far a signer's clock may be ahead of this machine's, for an entry whose statement is lost to be believed.
+/// How far another issuer machine's clock may be ahead of this one's, for an entry whose statement is lost to be believed.
 const MOST_AHEAD_S: u64 = 300;
 
 pub struct Stored {
@@ -37,7 +37,7 @@ impl Stored {
         files: &mut BTreeSet<String>,
     ) -> Result<Self> {
         let mut stored = Self { trust: own.clone(), releases: Vec::new(), unread: Vec::new(), lost: Vec::new() };
-        let Some(head) = head else { return Ok(stored) };
+        let Some(head) = head else { return stored.salvage(site, verified, files) };
         stored.trust = longest_chain(site, own, head)?;
         for entry in &head.releases {
             if let Some(known) = verified.get(&entry.file()) {
@@ -60,21 +60,45 @@ impl Stored {
         Ok(stored)
     }
 
+    /// Takes the statements that the mirror has in place of a head that is missing or damaged. Each was named by some head.
+    fn salvage(
+        mut self,
+        site: &mut dyn Site,
+        verified: &BTreeMap<StatementFile, Release>,
+        files: &mut BTreeSet<String>,
+    ) -> Result<Self> {
+        let mut found = Vec::from_iter(statement_files(files));
+        // A root then comes before all that it signed.
+        found.sort_by_key(StatementFile::version);
+        for file in found {
+            if let Some(known) = verified.get(&file) {
+                self.releases.push(known.clone());
+            } else if let Some(statement) = read(site, file)? {
+                match self.trust.verify_release(&statement) {
+                    Ok(release) => self.releases.push(release),
+                    Err(_) => _ = self.trust.extend(statement),
+                }
+            } else {
+                files.remove(&file.path());
+            }
+        }
+        Ok(self)
+    }
+
     /// Makes each lost entry count, unless it cannot be true. A head is unsigned, so its word alone must not stop a class
-    /// for good.
-    pub fn keep_lost(&mut self, heartbeats: &Heartbeats, files: &BTreeSet<String>, now: Timestamp) {
+    /// for good. `issuers_time` is the present time if this writer is the issuer. No other writer's clock need be right.
+    pub fn keep_lost(&mut self, heartbeats: &Heartbeats, files: &BTreeSet<String>, issuers_time: Option<Timestamp>) {
         let heartbeat = heartbeats.of_issuer(&self.trust);
-        let latest = heartbeat.iter().map(|it| it.time.0).fold(now.0, u64::max) + MOST_AHEAD_S;
         for entry in self.lost.drain(..) {
+            let is_ahead = issuers_time.is_some_and(|now| entry.version.counter() > now.0 + MOST_AHEAD_S);
             // A heartbeat's counter can stand still while its listings do.
-            let is_later =
-                |it: &&Heartbeat| it.counter.max(Version::new(it.counter.epoch(), it.time.0)) >= entry.version;
-            let listing = heartbeat.as_ref().filter(is_later).and_then(|it| it.listing(entry.class));
+            let would_know = |it: &&Heartbeat| {
+                is_ahead || it.counter.max(Version::new(it.counter.epoch(), it.time.0)) >= entry.version
+            };
+            let listing = heartbeat.as_ref().filter(would_know).and_then(|it| it.listing(entry.class));
             let is_denied = listing.is_some_and(|it| it.version < entry.version || it.urgent < entry.urgent());
-            let is_ahead = entry.version.counter() > latest || entry.version.epoch() > self.trust.epoch();
-            // Only the version is damaged if the mirror has the same statement under another name.
-            let is_misnamed = files.iter().any(|path| entry.file().has_mark_of(path));
-            if !(is_denied || is_ahead || is_misnamed) {
+            let has_no_root = entry.version.epoch() > self.trust.epoch();
+            if !(is_denied || has_no_root || statement_files(files).any(|file| entry.file().is_misnamed_as(file))) {
                 let what = if entry.urgent() == entry.version { "revocation" } else { "release" };
                 let cause = format!("it has lost {}, which has a {what} that this machine lacks", entry.file().path());
                 self.unread.push(Unread { entry, cause });
@@ -93,8 +117,12 @@ impl Stored {
     }
 }
 
+fn statement_files(files: &BTreeSet<String>) -> impl Iterator<Item = StatementFile> {
+    files.iter().filter_map(|path| StatementFile::at(path))
+}
+
 fn read(site: &mut dyn Site, file: StatementFile) -> Result<Option<Statement>> {
-    let bytes = site.get(&file.path(), MAX_FILE_BYTES).with_context(|| format!("its head names {}", file.path()))?;
+    let bytes = site.get(&file.path(), MAX_FILE_BYTES).with_context(|| format!("it needs {}", file.path()))?;
     Ok(bytes.and_then(|bytes| file.open(&bytes)))
 }
 

@@ -144,7 +144,8 @@ impl Writer {
         let old_heartbeats = old_heartbeats.and_then(|bytes| Heartbeats::from_bytes(&bytes).ok());
         let known = offer.heartbeats.iter().chain(old_heartbeats.iter().flat_map(|old| &old.0));
         let heartbeats = merge_heartbeats(&stored.trust, known.cloned());
-        stored.keep_lost(&heartbeats, &files, Timestamp::from_unix_ms(self.handle.with_node(|_, now| now.wall_ms)?));
+        let issuers_ms = self.handle.with_node(|node, now| node.is_issuers().then_some(now.wall_ms))?;
+        stored.keep_lost(&heartbeats, &files, issuers_ms.map(Timestamp::from_unix_ms));
         let trust = &stored.trust;
 
         let will_give = |spec: &PayloadSpec| offer.payloads.contains_key(&spec.id) || has(&files, spec);
