@@ -285,6 +285,14 @@ def damage_is_withdrawn(history: History) -> Faults:
                     yield "a damaged bundle was vouched for", (witness, read)
 
 
+def is_rightly_disputed(history: History, read: Event) -> bool:
+    """Whether the device has the newest version, and names an urgent publication of which that one may not have known."""
+    if read["state"] != "disputed" or read["newest"] != read["version"] or not read.get("missing_urgent"):
+        return False
+    known = [one for publish in history.published_as(read) for one in [publish, *history.knowledge.forebears(publish)]]
+    return any(is_urgent(one) and one not in known for one in history.published_as(read | {"version": read["missing_urgent"]}))
+
+
 def honest_version(history: History) -> Faults:
     for read in history.reads:
         if read.get("version") and (read["cls"], read["version"], read["sha"]) not in history.releases:
@@ -292,7 +300,7 @@ def honest_version(history: History) -> Faults:
     known = {(one["cls"], one["version"]) for one in history.of["signed"] + history.acked}
     unanswered = {publish["cls"] for publish in history.of["publish"] if publish["code"]}
     for read in history.statuses:
-        if (read["state"] == "current") != (read["newest"] == read["version"]):
+        if (read["state"] == "current" or is_rightly_disputed(history, read)) != (read["newest"] == read["version"]):
             yield "the state disagrees with the newest version known", read
         if (read["cls"], read["newest"]) not in known and read["cls"] not in unanswered:
             yield "the newest version known was never signed", read

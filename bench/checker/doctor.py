@@ -104,6 +104,8 @@ def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
         yield (claims.damage_is_withdrawn, "vouched", [at(1, damage), at(2, witness), at(3, file | {"sha": NOBODYS})])
     yield claims.honest_version, "no release", [status | {"sha": old["sha"]}]
     yield claims.honest_version, "state", [status | {"newest": status["version"] + 1}]
+    for missing in (None, status["version"]):
+        yield claims.honest_version, "state", [status | {"state": "disputed", "missing_urgent": missing}]
     yield (claims.honest_age, "since issue", [status | {"age_s": status["t0"] - release["issued"] - 0.1}])
     yield claims.honest_age, "no age", [status | {"age_s": None, "node": "new-c"}]
     lost = {"kind": "clock-lost", "node": "new-c"}

@@ -12,7 +12,7 @@ use super::status::{self, Conflict};
 use super::suspicion;
 use crate::history::Mark;
 use crate::store::Directory;
-use crate::{Change, Issuer, Joining, Paths, Setup, keys};
+use crate::{Change, Issuer, IssuerError, Joining, Paths, Setup, keys};
 
 const START: Timestamp = Timestamp(180_000_000_000);
 
@@ -56,7 +56,13 @@ fn work_apart(rng: &mut Rng, machines: &[Issuer; 3], delegate: &Issuer) {
         for number in 1..=count {
             now.0 += 100;
             let is_urgent = number == 1 || signer.is_without_store() || rng.u8(..8) == 0;
-            let release = signer.publish(&class(), now.0.to_string().into(), is_urgent, now).unwrap().release;
+            let publish = |is_urgent| signer.publish(&class(), now.0.to_string().into(), is_urgent, now);
+            // A revocation that was only overheard leaves a conflict, which refuses routine releases.
+            let publication = match publish(is_urgent) {
+                Err(IssuerError::Unreviewed { .. }) => publish(true),
+                publication => publication,
+            };
+            let release = publication.unwrap().release;
             if (number == count && turn == 3) || rng.u8(..3) == 0 {
                 listener.adopt(&signer.trust().unwrap(), &[release], None).unwrap();
             }
