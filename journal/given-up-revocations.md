@@ -40,6 +40,9 @@ there says why a statement is kept, and it is dropped at the next activation.
 The first build passed both scripts, and lost the alarm at a restart after one more routine release. A second function decided whether the file was still needed,
 and knew only of the older records. A test that restarts after every step showed that. Both now ask one function.
 
+The check of real daemons held that a device with the newest version is `current`. It now also takes `disputed`, but only if the device names an urgent publication of which the active one
+cannot be shown to have known. Two doctored records test that. Leaving the state `current`, with only a note, would have kept the claim as it was, and would have hidden the fault from anyone who reads only the state.
+
 ## The cost
 
 - `issuer settle` signs nothing, so it does not end a device's alarm. The runbook says to publish urgently.
@@ -47,14 +50,33 @@ and knew only of the older records. A test that restarts after every step showed
 - A restored issuer's blind spots last until it hears the revocation or rotates, and so does the alarm.
 - A file that does include the other side's revocation raises the alarm too. Devices do not read bundles.
 
+## What the explorer found
+
+The history explorer never let the issuer publish the delegated class, and had no check of a device's health after it left a revocation. Both were added for one experiment, which is not kept: the explorer's
+final remedy knows only one signer of that class, and the new check fails on the open bug below.
+
+| Run | Seeds | Trucks that gave up a revocation and looked healthy |
+|---|---|---|
+| The first rule | about 240, from 82000 | 4 in the delegated class, and 1 with two machines of a bucket |
+| The present rule | 400, from 82000 | none in the delegated class, and 2 with two machines of a bucket |
+
+The four had a new root between the issuer's revocation and the delegate's release. The rule had read the vector only for a release whose key was still listed, as the issuer does. But the issuer's
+successive keys are one signer, so that limit is needed only for a delegate that was removed. One more seed of the 400 ended early, on a right refusal that the explorer does not expect.
+
+The unchanged explorer failed 4 of 500 fresh seeds, from 81000. All four fail on 0.2.0 too. In each, an issuer that was rebuilt from an old trust file needs more than one publication to end every alarm. None lost a revocation in silence.
+
 ## Why classes keep several signers
 
-One signer for each class in an epoch would end the delegate's half of this, and the vectors with it. It would not end the other half, since a snapshot and a machine without
+One signer for each class in an epoch would end the delegate's half of this, and the vectors with it. It would not end the half that is still open, since a snapshot and a machine without
 its bucket sign with the issuer's own key. It would also take from the issuer the power to revoke in a delegated class without the offline root key.
 
 ## What is left
 
-- In an undelegated class, a second urgent release by a signer that still has not heard ends the alarm. A truck that misses the first unaware release never raises it.
-  The issuer reports the conflict once the two sides meet.
-- An urgent file replaces a delegate's revocation that the issuer's daemon has heard, with no conflict. That is an edit of a stale file, and the issuer does not have the
-  delegate's bundle to compare it with.
+In an undelegated class, a second urgent release by a machine that still has not heard ends the alarm, and a truck that misses the first never raises it
+(`busy_colleague_buries_an_outage_revocation`). The issuer reports the conflict once the two sides meet. Three ways out were weighed, and none was built:
+
+| Way | Why not |
+|---|---|
+| The device keeps the alarm along an unbroken chain of unaware releases | It helps only a truck that misses none. Nodes pass a revocation on only while the newest release overlooks it, so the issuer might never hear it, and no publication would end the alarm. |
+| A machine without its bucket signs a blind spot | It covers only that machine's releases, and each outage adds ten bytes to every later release of the epoch. |
+| The vector counts each machine of a bucket as a signer | It would be exact, at about six bytes a release for each machine that may sign alone. Releases would have to name their machine. This is the one to build. |

@@ -91,6 +91,24 @@ fn a_truck_is_disputed_until_a_signer_that_knows_of_the_revocation_publishes() {
 }
 
 #[test]
+fn a_rotation_does_not_hide_that_the_delegate_has_not_heard_of_the_issuers_revocation() {
+    let mut scene = Scene::new();
+    scene.truck.import(scene.issuer.issuer.export().unwrap());
+    scene.issuer.rotate(&Change::default());
+    scene.office.issuer.adopt(&scene.issuer.trust(), &[], None).unwrap();
+    scene.office.publish_urgent("list", &noise(2, 99));
+    scene.office.publish_urgent("list", &noise(3, 99));
+    scene.truck.import(scene.office.issuer.export().unwrap());
+    let lost = Some(scene.deny.version);
+    let mut scene = scene.assert_lacks(lost);
+    scene.issuer.hear(&scene.office.exported("list").unwrap().0);
+    scene.issuer.clock.set(scene.office.tick());
+    scene.issuer.publish_urgent("list", &noise(4, 99));
+    scene.truck.import(scene.issuer.issuer.export().unwrap());
+    scene.assert_lacks(None);
+}
+
+#[test]
 fn a_truck_is_not_disputed_if_the_unaware_signer_chose_the_same_bundle() {
     let mut scene = Scene::new();
     scene.truck.import(scene.issuer.issuer.export().unwrap());

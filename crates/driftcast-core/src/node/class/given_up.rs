@@ -41,11 +41,10 @@ fn may_lack(active: &Release, earlier: &Release) -> bool {
 
 /// Whether the statement of `active` proves that its signer did not know of the revocation in `earlier`.
 fn shows_no_word(active: &Release, earlier: &Release, trust: &Trust) -> bool {
-    // Only while a delegate's key is listed does every release hand on what was heard of it.
-    let should_tell =
-        active.lineage.awareness.is_some() && earlier.lineage.awareness.is_some() && trust.upholds(earlier);
-    active.overlooks(earlier)
-        || active.place().unseen().any(|spot| spot.has(earlier.place().urgent()))
+    // Only while a signer has a listed key does every release hand on what was heard of it. The issuer always has one.
+    let is_listed = trust.upholds(earlier) || trust.signer_of(earlier).is_some_and(|key| !key.is_delegated());
+    let should_tell = active.lineage.awareness.is_some() && earlier.lineage.awareness.is_some() && is_listed;
+    active.place().unseen().any(|spot| spot.has(earlier.place().urgent()))
         || (should_tell && Subject::Revocations.is_unaware(trust, active, earlier))
 }
 
