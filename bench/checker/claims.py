@@ -352,8 +352,11 @@ def honest_age(history: History) -> Faults:
             now = release["issued"] + read["age_s"]
             if now < read["t0"] - (TICK_S if is_exact else CLOCK_STEP_S) or (is_exact and now > read["t1"] + CLOCK_STEP_S):
                 yield "the age is not the time since issue", read
+        # A release that was signed without the bucket may follow a higher one. Its own date is judged above.
+        flags = history.submitted.get((read["cls"], read["sha"]), {}).get("flags", ())
+        is_own_date = read["confirmed_age_s"] == read["age_s"] and "--without-store" in flags
         # A heartbeat that is dated ahead looks later than it is, once that date has passed.
-        if read["confirmed_age_s"] is not None:
+        if read["confirmed_age_s"] is not None and not is_own_date:
             lead_s = max([0, *(one["error_s"] for one in issuers)]) + (TICK_S if is_exact else CLOCK_STEP_S)
             confirmed = read["t0"] - read["confirmed_age_s"] - lead_s
             for later in acked[read["cls"]]:
