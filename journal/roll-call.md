@@ -41,6 +41,8 @@ compared, and the heartbeat's format is unchanged, so devices of 0.2.0 are prote
 - **A call stays open for a minute.** Retrying with a new call would write the catalog every 2 s during a silence. It would also never succeed beside a
   standby whose line needs 13 s for the catalog. A late answer gives a heartbeat with the call's date.
 - **During a silence A signs no heartbeat,** and not an empty one. A device counts a delegate's confirmation as of the issuer's heartbeat, whatever that lists.
+- **An urgent rollback or halt calls the roll too.** At first it did not, and undid the revocation of a standby that its machine knew to be silent
+  (`rollback_beside_a_silent_standby`, found by a model that tested this). It is now refused there without `--unheard`, at a cost of up to 5 s. A published file makes no call.
 - **`issuer status` makes a call of its own,** so it names a machine that died a second ago. It fails only where a daemon runs, and warns elsewhere.
 
 ## Who is on the roll

@@ -21,6 +21,7 @@ from .office import (
     OVERTAKEN,
     RESTORED,
     SET_BACK,
+    SILENT,
     UNDECIDED,
     UNREVIEWED,
 )
@@ -39,6 +40,7 @@ NEIGHBOUR_S = 30
 # Clocks that differ by more than this disagree.
 SKEW_S = 60
 ISSUERS = (ISSUER, STANDBY)
+REPLACEMENTS = ("rebuild", "restore", "restore_with_floor", "forgotten_revocation")
 RESTORES = ("restore", "restore_without_floor", "restore_with_floor")
 # After these faults a budget's file is older than its spending, or gone.
 LOSE_BUDGET = ("wipe", "wipe_all", *RESTORES)
@@ -572,6 +574,10 @@ def publications_stand(history: History) -> Faults:
             UNDECIDED: is_doubted and history.doubts.may_be_undecided(publish),
             MAY_UNDO: is_unvouched_halt(publish)
             and ("--without-store" in publish["flags"] or history.doubts.has_had_mishap(publish)),
+            # A machine that was rebuilt or restored stays silent under its old id, until that is dismissed.
+            SILENT: is_unvouched_halt(publish)
+            and history.knowledge.has_bucket
+            and (bool(during) or any(history.suffered(node, REPLACEMENTS, 0, publish["t1"]) for node in ISSUERS)),
             IN_DOUBT: "begun_by" in publish,
             NO_STORE: BUCKET in history.knowledge.places(publish)
             and any(one["t0"] - CLOCK_STEP_S < publish["t1"] and publish["t0"] < one["t1"] for one in outages),

@@ -24,6 +24,7 @@ UNREVIEWED, MAY_LACK = ("could undo the urgent version", "so the fleet may have 
 RESTORED, MISSED_EPOCH, UNDECIDED = ("rebuilt, restored or copied", "has no record of how epoch", "keys were revoked since")
 SET_BACK = "lost its latest releases"
 MAY_UNDO = "rollback or halt would undo it"
+SILENT = "another machine of the bucket is silent"
 
 
 @dataclass(frozen=True)

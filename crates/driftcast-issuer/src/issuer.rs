@@ -261,12 +261,12 @@ impl Issuer {
     /// [`IssuerError::Unreviewed`], [`IssuerError::Restored`], [`IssuerError::MissedEpoch`], [`IssuerError::TakenBack`]
     /// or [`IssuerError::NotOverruled`]. With a shared store it returns up to a second after its commit.
     pub fn decide(&self, start: Start, decision: &Decision, progress: &dyn Fn(Stage)) -> Result<Publication> {
-        publish::decide(&self.0, &start, decision, progress)
+        publish::decide(&publish::permit::prepared(&self.0, decision)?, &start, decision, progress)
     }
 
     /// The record that [`Self::decide`] would make now. Nothing is signed, and no version is used.
     pub fn rehearse(&self, class: &ClassName, decision: &Decision, progress: &dyn Fn(Stage)) -> Result<Record> {
-        publish::rehearse(&self.only_looking().0, class, decision, progress)
+        publish::rehearse(&publish::permit::prepared(&self.only_looking().0, decision)?, class, decision, progress)
     }
 
     /// The release that [`Self::decide`] would make now, for the class's panel to approve. Nothing is published.

@@ -379,6 +379,7 @@ fn new_machine(disk: Arc<dyn Disk>, paths: &Paths, mtu: usize, remote: Option<Ar
         log_note: None,
         consent: crate::Consent::default(),
         race_limit: None,
+        misses_standby: false,
         only_looks: false,
         run: new_id(),
     })

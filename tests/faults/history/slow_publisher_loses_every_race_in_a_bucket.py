@@ -24,6 +24,6 @@ door.rule = overtake
 revoke = run(f"issuer publish B rev {write('deny 17')} --urgent", timeout=900)
 need(races.count(0) >= 3, "A did not publish")
 has_it = until(lambda: active("truck") == b"deny 17", 10)
-with one_at_a_time:
-    MOST = 0
+MOST = 0
+one_at_a_time.acquire()
 done(revoke.returncode == 0 and has_it, f"after {len(races)} races, the revocation exits with {revoke.returncode}: {last(revoke)}")

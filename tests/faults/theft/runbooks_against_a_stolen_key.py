@@ -195,6 +195,7 @@ elif book == "bucket-lost":
 if book == "runner":
     if not CONTROL:
         thiefs_door.rule, thief[0] = lambda *_: 403, "T"
+    [step(f"issuer dismiss A {it['id']}") for it in report()["silent_machines"] if it["name"].endswith("/W")]
     do("issuer revoke A --dry-run")
     r = revoke(f"--overrule --trust permits={name_of(good['permits'])}")
     if r.returncode:
@@ -202,7 +203,6 @@ if book == "runner":
         # Every urgent version after the last good one is the thief's.
         step(" ".join([rollback, *re.findall(r"--undo [\d,]+", do(f"{rollback} --dry-run").stderr)]))
         r.stderr = r.stderr.replace("rev", "")
-    [step(f"issuer dismiss A {it['id']}") for it in report()["silent_machines"] if it["name"].endswith("/W")]
     settle(r)
 else:
     settle(revoke("--overrule" * (book == "overrule")))

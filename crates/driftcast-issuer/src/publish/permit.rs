@@ -12,7 +12,7 @@ use crate::history::{History, Mark, Undone};
 use crate::replica::ledger::Ledger;
 use crate::replica::line::Record;
 use crate::replica::machine::Machine;
-use crate::replica::void;
+use crate::replica::{roll_call, void};
 use crate::{IssuerError, Result};
 
 /// What the operator allows, beyond the decision itself.
@@ -136,6 +136,14 @@ fn check_rollback(
     Err(IssuerError::Undoes { class: class.clone(), revocations: all.into_iter().collect() })
 }
 
+/// The machine that is to make `decision`. Before an urgent rollback or halt it calls the roll, for [`check_unheard`].
+/// A call changes the head, so it cannot be part of the transaction.
+pub(crate) fn prepared(machine: &Machine, decision: &Decision) -> Result<Machine> {
+    let goes_back = matches!(decision.content, Content::Earlier(_) | Content::Named(_) | Content::General);
+    let must_ask = goes_back && decision.urgent && !machine.consent.unheard;
+    Ok(Machine { misses_standby: must_ask && !roll_call::silent(machine)?.is_empty(), ..machine.clone() })
+}
+
 /// An urgent release replaces every earlier revocation on a device. An operator vouches for a file against all of them, but
 /// a rollback or a halt only names an old bundle. So that is refused wherever the fleet may know more than this machine.
 fn check_unheard(
@@ -153,6 +161,8 @@ fn check_unheard(
     }
     let cause = if machine.stores.is_cut_off {
         "this machine is without the bucket"
+    } else if machine.misses_standby {
+        "another machine of the bucket is silent"
     } else if ledger.state.restores.may_lack_release(class) {
         "this issuer was rebuilt, restored or copied"
     } else {

@@ -52,6 +52,8 @@ pub(crate) struct Machine {
     pub consent: Consent,
     /// How long an urgent decision may go on losing races for the head.
     pub race_limit: Option<Duration>,
+    /// Whether a standby did not answer the call that came before this decision.
+    pub misses_standby: bool,
     /// Whether a read leaves every file as it is, even one of an earlier format.
     pub only_looks: bool,
     /// Tells the restores that this run of the program finds from those that others do.
@@ -277,6 +279,7 @@ impl Machine {
     /// Whether the fleet may have a later decision than `release` that is unknown here.
     pub fn may_lack_successor(&self, ledger: &Ledger, release: &Release) -> bool {
         self.stores.is_cut_off
+            || self.misses_standby
             || ledger.may_be_superseded(&release.class, release)
             || is_delegated(ledger.trust.root(), &release.class)
     }

@@ -84,14 +84,20 @@ pub(crate) fn vouch<T>(
 /// Calls the roll, and returns the other standbys that do not answer.
 pub(crate) fn silent(machine: &Machine) -> Result<Vec<Standby>> {
     let Some(store) = machine.stores.shared() else { return Ok(Vec::new()) };
-    let counter = machine.transact(|state| {
-        // A slow writer must not lose its race to this, so the last call stands in.
-        if others(machine, state).next().is_some() && !turn::is_asked(store, Whom::Heartbeats) {
+    let state = machine.look()?.state;
+    if others(machine, &state).next().is_none() {
+        return Ok(Vec::new());
+    }
+    let mut counter = state.heartbeat;
+    // A dry run writes nothing, and a slow writer must not lose its race to this. The last call then stands in.
+    if !machine.only_looks && !turn::is_asked(store, Whom::Heartbeats) {
+        let raise = |state: &mut State| {
             state.heartbeat.0 += 1;
-        }
-        Ok(state.heartbeat)
-    });
-    Ok(wait(machine, counter.map_err(IssuerError::into_cause)?, Moment::now(), false)?.silent)
+            Ok(state.heartbeat)
+        };
+        counter = machine.transact(raise).map_err(IssuerError::into_cause)?;
+    }
+    Ok(wait(machine, counter, Moment::now(), false)?.silent)
 }
 
 #[derive(Default)]
@@ -105,7 +111,7 @@ fn wait(machine: &Machine, counter: Version, made: Moment, is_patient: bool) -> 
     let Some(store) = machine.stores.shared() else { return Ok(Replies::default()) };
     loop {
         let (mut replies, mut may_come) = (Replies::default(), false);
-        for standby in others(machine, &machine.first_read()?.0) {
+        for standby in others(machine, &machine.look()?.state) {
             let answer = store.get(&answer_file(standby.id))?;
             match answer.and_then(|bytes| str::from_utf8(&bytes).ok()?.parse().ok()).map(Version) {
                 Some(answer) if answer >= counter => replies.answered += 1,

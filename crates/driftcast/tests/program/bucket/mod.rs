@@ -51,7 +51,13 @@ fn a_fresh_runner_publishes_a_small_patch_and_the_log_names_it() {
     assert_eq!(confirmed(&first), record["version"].as_u64());
 
     let another = first.add(&fleet, &server, "another");
-    succeeds(another.command("rollback").args(["list", &original["version"].to_string(), "--urgent"]));
+    let mut rollback = another.command("rollback");
+    fails(
+        rollback.args(["list", &original["version"].to_string(), "--urgent"]),
+        "another machine of the bucket is silent",
+    );
+    first.dismiss();
+    succeeds(&mut rollback);
     assert_eq!(first.log()[2]["sha256"], original["sha256"]);
 
     let stranger = Machine::new(&fleet, &server, "stranger");
