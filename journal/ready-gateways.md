@@ -26,4 +26,9 @@ A gateway catches up once in each run, in two steps.
 It gives up after a minute in which no awaited class has reached a new low of lacking bytes. "Any byte came" was the first idea, but a class whose checkpoint is lost and whose small steps keep coming would then hold the gateway out for good.
 A low can fall only so often. The cost is that a gateway may be ready early if a release sets its download back by over a minute.
 
+A second reader found two faults in the first version, each with a script.
+
+- It looked at progress only after step 1. A peer that is busy sending gives no advert until it has finished, so a revocation that took 100 s ended the wait at 60 s. The first script had passed only because its fetch took 20 s. Progress now counts from the start.
+- Mending that would have let a routine bundle of 3 MB, which trickles through a budget, keep a restarted gateway with every revocation out of service for hours. So only urgent bytes extend the wait, unless the gateway has no bundle at all.
+
 The state is kept by the API, and moves only when somebody asks. A truck with an API so pays nothing, and no timer wakes it. A gateway that is first asked during a later download waits for that one.

@@ -6,13 +6,13 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
-use driftcast_core::node::{Coverage, Event, ImportReport, Node, RETRY_US, Status};
+use driftcast_core::node::{Coverage, Event, ImportReport, Node, RETRY_US};
 use driftcast_core::parcel::OpenParcel;
 use driftcast_core::payload::PayloadSpec;
 use driftcast_core::{ClassName, Now};
 use driftcast_store::{Store, locked};
 
-use super::relay::{Relay, Request};
+use super::relay::{Backlog, Relay, Request};
 use super::{HookRecord, IssuerReport, OpaFault, Report, Waker};
 use crate::link::TransportReport;
 
@@ -94,8 +94,7 @@ impl Handle {
         self.caller.ask(ANSWER_LIMIT, Relay::sound_peers)
     }
 
-    /// See [`Relay::backlog`].
-    pub(crate) fn backlog(&self) -> Result<Option<(Status, BTreeMap<ClassName, u64>)>> {
+    pub(crate) fn backlog(&self) -> Result<Backlog> {
         self.caller.ask(ANSWER_LIMIT, Relay::backlog)
     }
 

@@ -34,6 +34,15 @@ const RESTING_TICKS: u64 = 10;
 
 pub type Request = Box<dyn FnOnce(&mut Relay, Now) + Send>;
 
+/// What a node has yet to get from the peers that its links name.
+pub(crate) struct Backlog {
+    /// Whether it knows all the releases that they have.
+    pub is_level: bool,
+    pub status: Status,
+    /// See [`Node::needs`].
+    pub needs: BTreeMap<ClassName, [u64; 2]>,
+}
+
 pub struct Relay {
     pub node: Node,
     pub subscribers: Vec<Sender<Arc<Event>>>,
@@ -218,10 +227,9 @@ impl Relay {
         self.links.iter_mut().filter_map(|link| link.sound_peers(&mut self.node, now)).max()
     }
 
-    /// The node's status and [needs](Node::needs), once it knows the releases that its named peers have.
-    pub fn backlog(&mut self, now: Now) -> Option<(Status, BTreeMap<ClassName, u64>)> {
+    pub(crate) fn backlog(&mut self, now: Now) -> Backlog {
         let is_level = self.links.iter_mut().all(|link| link.knows_peers_releases(&mut self.node, now));
-        is_level.then(|| (self.node.status(now), self.node.needs()))
+        Backlog { is_level, status: self.node.status(now), needs: self.node.needs() }
     }
 
     pub fn coverage(&self, now: Now) -> Option<Coverage> {

@@ -1,6 +1,6 @@
 //! Whether a load balancer should send trucks here. See `journal/ready-gateways.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
@@ -34,7 +34,7 @@ pub async fn check(daemon: Handle, workers: &Workers, start: &Mutex<CatchUp>) ->
         return Ok(());
     }
     let backlog = workers.run(move || daemon.backlog()).await?;
-    locked(start).judge(Instant::now(), backlog.map(|(status, needs)| lacking(&status, needs)))
+    locked(start).judge(Instant::now(), backlog.is_level, &lacking(&backlog.status, &backlog.needs))
 }
 
 async fn await_answer(daemon: &Handle, workers: &Workers, may_answer: bool) -> Result<()> {
@@ -50,17 +50,19 @@ async fn await_answer(daemon: &Handle, workers: &Workers, may_answer: bool) -> R
     }
 }
 
-/// The classes that are still to be fetched or activated, each with the bytes that it `needs`. Waiting would not help one
-/// that is rejected or has no room.
-fn lacking(status: &Status, needs: BTreeMap<ClassName, u64>) -> BTreeMap<ClassName, u64> {
-    let classes = status.classes.iter().filter_map(|(name, class)| match class.state {
-        ClassState::Rejected | ClassState::NoRoom => None,
-        ClassState::Fetching | ClassState::Recovering if class.progress.is_some() => {
-            Some((name.clone(), needs.get(name).copied().unwrap_or(0)))
-        }
-        _ => Some((name.clone(), *needs.get(name)?)),
+/// The classes that are still to be fetched or activated. Waiting would not help one that is rejected or has no room.
+///
+/// Each comes with the bytes that are worth any wait. Routine ones may trickle in for hours, so they count only while the
+/// gateway has no bundle that the wait would keep from trucks.
+fn lacking(status: &Status, needs: &BTreeMap<ClassName, [u64; 2]>) -> BTreeMap<ClassName, u64> {
+    let is_bare = status.classes.values().all(|class| class.version.is_none());
+    let classes = status.classes.iter().filter(|(name, class)| match class.state {
+        ClassState::Rejected | ClassState::NoRoom => false,
+        ClassState::Fetching | ClassState::Recovering => class.progress.is_some(),
+        _ => needs.contains_key(name),
     });
-    classes.collect()
+    let bytes = |[urgent, routine]: &[u64; 2]| urgent + if is_bare { *routine } else { 0 };
+    classes.map(|(name, _)| (name.clone(), needs.get(name).map_or(0, bytes))).collect()
 }
 
 /// How far a gateway has got, since it started, with what its peers offer. Later releases never make it unready, or every
@@ -68,33 +70,33 @@ fn lacking(status: &Status, needs: BTreeMap<ClassName, u64>) -> BTreeMap<ClassNa
 #[derive(Default)]
 pub struct CatchUp {
     is_over: bool,
-    /// The classes that it has lacked at every check, each with the fewest bytes. `None` until it knows its peers' releases.
-    awaited: Option<BTreeMap<ClassName, u64>>,
-    /// When a check last found it nearer, unless the peers have been silent since.
+    /// The classes that it has lacked at every check since it first knew its peers' releases.
+    awaited: Option<BTreeSet<ClassName>>,
+    /// The fewest bytes that each class has lacked.
+    lows: BTreeMap<ClassName, u64>,
+    /// When a check last found a new low, unless the peers have been silent since.
     nearer_at: Option<Instant>,
 }
 
 impl CatchUp {
-    /// `lacking` is `None` while a peer knows other releases than the gateway.
-    fn judge(&mut self, now: Instant, lacking: Option<BTreeMap<ClassName, u64>>) -> Result<()> {
-        let least =
-            |(class, bytes): (&ClassName, &u64)| Some((class.clone(), *bytes.min(lacking.as_ref()?.get(class)?)));
-        let awaited = match &self.awaited {
-            Some(awaited) if lacking.is_some() => Some(awaited.iter().filter_map(least).collect()),
-            awaited => awaited.clone().or(lacking),
-        };
-        let nearer_at = self.nearer_at.filter(|_| awaited == self.awaited).unwrap_or(now);
-        self.is_over |= awaited.as_ref().is_some_and(BTreeMap::is_empty) || now - nearer_at >= PATIENCE;
-        (self.awaited, self.nearer_at) = (awaited, Some(nearer_at));
-        match &self.awaited {
-            _ if self.is_over => Ok(()),
-            None => bail!("it has started, and has yet to learn which releases its peer has"),
-            Some(awaited) => {
-                bail!(
-                    "it has started, and has yet to get {}",
-                    Vec::from_iter(awaited.keys().map(ClassName::as_str)).join(", ")
-                )
+    /// A peer that is busy sending may not show that both ends are level until it has finished.
+    fn judge(&mut self, now: Instant, is_level: bool, lacking: &BTreeMap<ClassName, u64>) -> Result<()> {
+        self.awaited = self.awaited.take().or_else(|| is_level.then(|| lacking.keys().cloned().collect()));
+        self.awaited.iter_mut().for_each(|awaited| awaited.retain(|class| lacking.contains_key(class)));
+        let awaited =
+            Vec::from_iter(lacking.iter().filter(|(class, _)| self.awaited.iter().all(|it| it.contains(class))));
+        for &(class, &bytes) in &awaited {
+            if bytes > 0 && self.lows.get(class).is_none_or(|low| bytes < *low) {
+                self.lows.insert(class.clone(), bytes);
+                self.nearer_at = Some(now);
             }
+        }
+        let has_all = self.awaited.is_some() && awaited.is_empty();
+        self.is_over |= has_all || now - *self.nearer_at.get_or_insert(now) >= PATIENCE;
+        match Vec::from_iter(awaited.iter().map(|(class, _)| class.as_str())).join(", ").as_str() {
+            _ if self.is_over => Ok(()),
+            "" => bail!("it has started, and has yet to learn which releases its peer has"),
+            classes => bail!("it has started, and has yet to get {classes}"),
         }
     }
 }
@@ -103,28 +105,31 @@ impl CatchUp {
 mod tests {
     use super::*;
 
-    /// Whether it is ready at each check. Those are 40 s apart, and find these bytes lacking of the classes `a` and `b`.
-    fn answers<const N: usize>(checks: [Option<[Option<u64>; 2]>; N]) -> [bool; N] {
-        let (mut start, mut now) = (CatchUp::default(), Instant::now());
-        checks.map(|lacking| {
-            let named =
-                |bytes: [_; 2]| ["a", "b"].into_iter().zip(bytes).filter_map(|(name, it)| name.parse().ok().zip(it));
-            now += Duration::from_secs(40);
-            start.judge(now, lacking.map(|bytes| named(bytes).collect())).is_ok()
+    /// Whether it is ready at each check. Those are 40 s apart, and find these bytes lacking of each class. It is level
+    /// from the check of that number on.
+    fn answers<const N: usize>(level_from: usize, checks: [&[(&str, u64)]; N]) -> [bool; N] {
+        let (mut start, began) = (CatchUp::default(), Instant::now());
+        std::array::from_fn(|number| {
+            let lacking = checks[number].iter().map(|(name, bytes)| (name.parse().unwrap(), *bytes)).collect();
+            start.judge(began + Duration::from_secs(40) * number as u32, number >= level_from, &lacking).is_ok()
         })
     }
 
     #[test]
     fn it_waits_for_as_long_as_any_class_comes_nearer_and_for_no_later_release() {
-        let [first, second, third] = [900, 800, 700].map(|bytes| Some([Some(bytes), Some(50)]));
-        let last = [Some([None, Some(50)]), Some([Some(999), Some(0)]), Some([Some(999), None]), first];
-        let ready = answers([None, first, second, third, last[0], last[1], last[2], last[3]]);
-        assert_eq!(ready, [false, false, false, false, false, false, true, true]);
+        let [first, second, third] = [900, 800, 700].map(|bytes| [("a", bytes), ("b", 50)]);
+        for level_from in [0, 3] {
+            let ready = answers(
+                level_from,
+                [&first, &second, &third, &[("b", 9)], &[("a", 99), ("b", 0)], &[("a", 9)], &first],
+            );
+            assert_eq!(ready, [false, false, false, false, false, true, true]);
+        }
     }
 
     #[test]
     fn a_class_that_comes_no_nearer_or_a_peer_that_never_agrees_holds_it_up_for_a_minute() {
-        assert_eq!(answers([500, 600, 550].map(|bytes| Some([Some(bytes), None]))), [false, false, true]);
-        assert_eq!(answers([None; 3]), [false, false, true]);
+        assert_eq!(answers(0, [&[("a", 500)], &[("a", 600)], &[("a", 550)]]), [false, false, true]);
+        assert_eq!(answers(9, [&[]; 3]), [false, false, true]);
     }
 }
