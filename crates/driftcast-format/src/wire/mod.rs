@@ -309,6 +309,7 @@ mod tests {
                 advert.rejected,
                 advert.stages,
                 advert.sought,
+                advert.skipped,
                 "a field of a later format",
             ),
         );
