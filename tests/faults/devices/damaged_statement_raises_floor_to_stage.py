@@ -10,14 +10,15 @@ import glob
 import os
 import time
 
+from rigs.offices import version
 from rigs.rollouts import CONTROL, come_to, done, fleet, issuer, need, not_before, publish, run, runs, start, stop, truck, until
 from rigs.schedules import policy
 
 daemons = [fleet(), truck("t")]
 need(come_to("general", "t"), "the general bundle did not arrive")
 list(map(stop, daemons))
-publish("iss", "policy", "deny 17".ljust(80) + os.urandom(200_000).hex(), "--urgent")
-publish("iss", "policy", "general", "--allow-shrink " + not_before(time.time() + 86_400))
+revocation = publish("iss", "policy", "deny 17".ljust(80) + os.urandom(200_000).hex(), "--urgent")
+publish("iss", "policy", "general", f"--allow-shrink --if-version {version(revocation)} " + not_before(time.time() + 86_400))
 daemons = [
     start("device run t --trust trust.json --link=udp://127.0.0.1:7501?direction=receive"),
     start("issuer run iss --link=udp://127.0.0.1:0?peer=127.0.0.1:7501&direction=send&rate=16kbit"),

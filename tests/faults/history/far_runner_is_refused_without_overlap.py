@@ -20,12 +20,13 @@ def late_answer(handler):  # the answer travels after its Date was written
 
 
 runner.rule, http.server.BaseHTTPRequestHandler.end_headers = one_way, late_answer
-refused = []
+refused, denied = [], []
 for n in range(15):  # an ordinary burst, by which A learns the tick of the bucket's clock
     publish("A", f"map {n}", cls="maps")
 for n in range(4):
-    path = write(rules(f"DENY {n}", "DENY more"))
-    publish("A", rules(f"DENY {n}"), "--urgent")
+    denied += [f"DENY {n}", f"DENY more {n}"]
+    path = write(rules(*denied))
+    publish("A", rules(*denied[:-1]), "--urgent")
     job = run(f"issuer publish runner rev {path} --urgent")
     refused += [last(job)] * bool(job.returncode)
     time.sleep(1.13)

@@ -16,7 +16,7 @@ must("device init truck --trust trust.json")
 time.sleep(3)  # The runner's version then passes the winner's, by the bucket's clock.
 publish("R", rules("slow"), "--urgent", clock=-600)
 for n in range(2 if CONTROL else 19):
-    publish("R", rules(n))
+    publish("R", rules("slow", n))
 must("issuer export R parcel"), must("device import truck parcel")
 status = run("issuer status A")
 must("issuer export A parcel"), run("device import truck parcel")

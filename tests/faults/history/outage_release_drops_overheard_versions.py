@@ -29,7 +29,7 @@ if not CONTROL:
     must(f"issuer settle A rev {revocation} --over {versions[-1]}")
 need(until(lambda: not any(run(f"issuer status {m}").returncode for m in "AB"), 90), "status fails: " + last(run("issuer status A")))
 need({*versions, revocation} <= {line["version"] for line in log_of("B")}, "the log lacks a version")
-spread("B", "deny everyone, and truck 9")
+spread("B", "deny everyone\ndeny truck 9")
 
 back = lambda version, flags="": run(f"issuer rollback B rev {version} --urgent --undo {revocation} {flags}")
 gone = [n + 1 for n, version in enumerate(versions) if back(version, "--dry-run").returncode]

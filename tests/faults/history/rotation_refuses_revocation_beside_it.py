@@ -21,7 +21,7 @@ for nth in range(1, 6):
                 threading.Event().wait(1) if CONTROL else must("issuer rotate A")
 
     door.after = after
-    r = run(f"issuer publish A rev {write(rules(f'deny {nth}'))} --urgent")
+    r = run(f"issuer publish A rev {write(rules(*(f'deny {n}' for n in range(1, nth + 1))))} --urgent")
     door.heal()
     if r.returncode:
         refusals.append(f"read {nth}: {last(r)}")

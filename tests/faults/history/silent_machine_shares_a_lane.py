@@ -11,7 +11,7 @@ publish("A", rules())
 machines = ["B", *(f"runner{n}" for n in range(31 if CONTROL else 32))]
 for door in [join("B"), *(join(name, ["release"]) for name in machines[1:])]:
     door.cut()
-revoke = lambda at: {publish(at, rules(f"deny {at} {n}"), "--urgent --without-store")["version"] for n in range(8)}
+revoke = lambda at: {publish(at, rules(*(f"deny {at} {k}" for k in range(n + 1))), "--urgent --without-store")["version"] for n in range(8)}
 with ThreadPoolExecutor() as pool:
     first, second = pool.map(revoke, [machines[0], machines[-1]])
 done(not first & second, f"{len(first & second)} of B's {len(first)} versions are also the runner's")

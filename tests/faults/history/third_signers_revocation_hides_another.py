@@ -21,8 +21,8 @@ need(until(lambda: active("truck") == rules("second"), 30), "the truck is behind
 stop(office)
 publish("E", rules("revocation"), "--urgent")
 must("issuer export E parcel"), must("device import truck parcel")
-publish("A" if CONTROL else "D", rules("third"), "--urgent")
-version = publish("A", rules("other urgent"), "--urgent")["version"]
+publish("A" if CONTROL else "D", rules("second", "third"), "--urgent")
+version = publish("A", rules("second", "third", "other urgent"), "--urgent")["version"]
 must("issuer export A parcel"), must("device import truck parcel")
 start(f"issuer run E {link(7002, 7001)}")
 need(until(lambda: str(version) in run("issuer status E").stdout, 30), "E hears nothing")

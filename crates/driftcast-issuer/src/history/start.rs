@@ -73,7 +73,7 @@ impl History {
     }
 
     /// Whether it has the decision, and its log lacks the urgent one that this is or includes.
-    fn has_only_overheard(&self, mark: &Mark) -> bool {
+    pub fn has_only_overheard(&self, mark: &Mark) -> bool {
         mark.urgent() != Version::NONE
             && self.has(mark.id())
             && self.logged().all(|logged| logged.urgent() != mark.urgent())

@@ -186,6 +186,9 @@ fn an_overheard_version_must_be_named_and_a_restored_issuer_vouches_for_none() {
     rig.hear(&heard);
     assert_eq!(get(&rig, None), Err(EditRefusal::Overheard { class: class("list"), version: heard.version }));
     assert!(is_changed(exactly(&rig, &[own.version], &["b"])));
+    assert!(
+        matches!(guarded(&rig, &["b"], true), Err(EditRefusal::Unread { version, .. }) if version == heard.version)
+    );
     let version = exactly(&rig, &[heard.version], &["a", "b"]).unwrap();
 
     rig.disk.remove_tree(&rig.paths.floor);

@@ -19,7 +19,7 @@ pub(super) fn is_changed(error: &anyhow::Error) -> bool {
 
 /// What a file was made from, by the versions that `--if-version` has named.
 pub(super) fn origin(named: &[u64]) -> Origin {
-    if named.is_empty() { Origin::Fresh } else { Origin::Versions(named.iter().copied().map(Version).collect()) }
+    if named.is_empty() { Origin::Unknown } else { Origin::Versions(named.iter().copied().map(Version).collect()) }
 }
 
 #[derive(Debug, Args)]

@@ -47,6 +47,7 @@ fn the_runbooks_commands_work() {
         "LAST_GOOD=$(driftcast issuer log issuer | awk 'END { print $5 }'); echo 'deny 18' >>policy.txt".into(),
         runbook("Send an urgent revocation"),
         runbook("Undo a bad release"),
+        "driftcast issuer get issuer revocations policy.txt".into(),
         keys("Rotate the keys"),
         runbook("The issuer's key was stolen"),
         keys("Several root holders"),

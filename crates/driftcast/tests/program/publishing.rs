@@ -28,7 +28,7 @@ fn the_guides_commands_work() {
     let prelude = "driftcast() { \"$0\" \"$@\"; }\ndriftcast issuer init issuer --stamp-bits 8\n";
     let (dir, script) = (tempfile::tempdir().unwrap(), [prelude, &shell_blocks(&page)].concat());
     let printed = succeeds(Command::new("sh").args(["-ec", &script]).arg(driftcast().get_program()).current_dir(&dir));
-    assert_eq!((printed.matches("would publish").count(), printed.matches("published").count()), (1, 3), "{printed}");
+    assert_eq!((printed.matches("would publish").count(), printed.matches("published").count()), (1, 4), "{printed}");
 }
 
 #[test]
@@ -87,4 +87,25 @@ fn files_from_real_programs_reach_a_device_bit_for_bit_as_small_patches() {
             assert!(fs::read(fleet.path("truck/active").join(&class)).unwrap() == bundle, "{maker}");
         }
     }
+}
+
+#[test]
+fn a_stale_edit_shows_its_lines_and_a_changed_version_has_its_own_exit_status() {
+    let (fleet, old) = (Fleet::new(), names(0..50).join("\n"));
+    let get = || succeeds(fleet.issuer("get").arg("list").arg(fleet.path("copy"))).trim_end().to_owned();
+    succeeds(publish(&fleet, "list", old.as_bytes()).args(["--if-version", "0"]));
+    let first = get();
+    assert_eq!(fs::read_to_string(fleet.path("copy")).unwrap(), old);
+    succeeds(publish(&fleet, "list", format!("{old}\nstolen\x1b[2J").as_bytes()).args([
+        "--urgent",
+        "--if-version",
+        &first,
+    ]));
+    let (second, stale) = (get(), format!("{old}\nlost"));
+    let shown = format!("it drops what version {second} added: stolen\\u{{1b}}[2J\n");
+    fails(&mut publish(&fleet, "list", stale.as_bytes()), &shown);
+    let exit = |version| {
+        publish(&fleet, "list", stale.as_bytes()).args(["--if-version", version]).output().unwrap().status.code()
+    };
+    assert_eq!([exit(&first), exit(&second)], [Some(4), Some(0)]);
 }

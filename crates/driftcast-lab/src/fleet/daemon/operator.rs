@@ -111,7 +111,14 @@ impl Operator {
         // A scenario means what it lists.
         words.extend(["--allow-private-key", "--allow-shrink", "--allow-similar-class"].map(OsStr::new));
         words.extend(about.urgent.then_some(OsStr::new("--urgent")));
-        Ok(serde_json::from_slice(&self.program.ask_issuer("publish", &words)?)?)
+        let printed = self.program.ask_issuer("publish", &words).or_else(|error| {
+            // That goes for a bundle that reverses a revocation too, and its refusal ends with the flag to pass.
+            let Some(versions) = error.to_string().rsplit_once("pass --if-version ").map(|it| it.1.to_owned()) else {
+                return Err(error);
+            };
+            self.program.ask_issuer("publish", &[&words[..], &["--if-version".as_ref(), versions.as_ref()]].concat())
+        });
+        Ok(serde_json::from_slice(&printed?)?)
     }
 
     /// `told` has the hashes of the payloads that every host has already.

@@ -67,7 +67,7 @@ fn the_check_of_a_superseded_version_is_killed_and_rejects_nothing() {
         rig.start(&["--check=policy=sh -c 'grep -q good || { echo $$ >pid; exec sleep 300; }'", "--check-timeout=1h"]);
     for (number, flags) in [&[][..], &["--urgent"]].into_iter().enumerate() {
         let pid = || fs::read_to_string(rig.fleet.path("pid")).unwrap_or_default();
-        rig.fleet.publish_with("policy", b"it hangs", flags);
+        rig.fleet.publish_with("policy", format!("it hangs {number}").as_bytes(), flags);
         wait_until("the check has begun", || pid().ends_with('\n'));
         let good = format!("good {number}");
         rig.fleet.publish_with("policy", good.as_bytes(), &["--urgent"]);

@@ -26,28 +26,38 @@ pub(super) struct Line<'a> {
     /// The archive's member and the headings that it stands under, each with ": " after it.
     scope: &'a str,
     text: &'a [u8],
-    /// The start of `text` that says what the rest is.
-    label: &'a [u8],
+    /// The start of `text` that says what the rest is, unless [`label`] is to find that.
+    label: Option<&'a [u8]>,
 }
 
 impl Line<'_> {
     pub fn key(&self) -> Key {
-        self.hash(self.text)
+        // The order of an object's members does not count.
+        match self.text.first() {
+            Some(b'{') => self.text.split(|byte| *byte == b',').map(|it| self.hash(it)).fold(0, Key::wrapping_add),
+            _ => self.hash(self.text),
+        }
     }
 
     pub fn label(&self) -> Key {
-        self.hash(self.label)
+        self.hash(self.label.unwrap_or_else(|| label(self.text)))
     }
 
-    /// The amount of white space does not count, and nor does it around punctuation.
+    /// What parts its fields does not count, since editors and spreadsheets change that.
     fn hash(&self, text: &[u8]) -> Key {
-        let mut hasher = FxBuildHasher.build_hasher();
+        let is_gap = |byte: u8| matches!(byte, 0..=b' ' | b',' | b';' | b':' | b'"' | b'{' | b'}');
+        let (mut hasher, mut kept, mut len, mut was_gap) = (FxBuildHasher.build_hasher(), [0; 64], 0, true);
         hasher.write(self.scope.as_bytes());
-        for part in text.split_inclusive(|byte| byte.is_ascii_whitespace() || b",:{}".contains(byte)) {
-            let (word, mark) =
-                part.split_at(part.len() - usize::from(part.last().is_some_and(u8::is_ascii_punctuation)));
-            [word.trim_ascii(), mark].into_iter().filter(|it| !it.is_empty()).for_each(|it| hasher.write(it));
+        for &byte in &text[..text.iter().rposition(|byte| !is_gap(*byte)).map_or(0, |last| last + 1)] {
+            kept[len] = if is_gap(byte) { b' ' } else { byte };
+            len += usize::from(!(was_gap && is_gap(byte)));
+            was_gap = is_gap(byte);
+            if len == kept.len() {
+                hasher.write(&kept);
+                len = 0;
+            }
         }
+        hasher.write(&kept[..len]);
         hasher.finish()
     }
 }
@@ -152,7 +162,7 @@ impl Reader<'_> {
             while let Some((_, scope_len)) = headings.pop_if(|(heading_indent, _)| *heading_indent >= indent) {
                 scope.truncate(scope_len);
             }
-            (self.visit)(Line { scope: &scope, text: line, label: label(line) });
+            (self.visit)(Line { scope: &scope, text: line, label: None });
             if b":{[".contains(last) && headings.len() < MAX_DEPTH && start.len() < MIN_BASE64_CHARS {
                 headings.push((indent, scope.len()));
                 scope = format!("{scope}{}: ", String::from_utf8_lossy(start.trim_ascii()));
@@ -166,7 +176,7 @@ impl Reader<'_> {
             return self.file(block.contents(), scope, depth);
         }
         let text = format!("{} with SHA-256 {}", block.tag(), hex::encode(driftcast_format::sha256(block.contents())));
-        (self.visit)(Line { scope, text: text.as_bytes(), label: block.tag().as_bytes() });
+        (self.visit)(Line { scope, text: text.as_bytes(), label: Some(block.tag().as_bytes()) });
         Some(())
     }
 
@@ -189,7 +199,7 @@ impl Reader<'_> {
     }
 
     fn value(&mut self, value: &RawValue, scope: &str) -> Option<()> {
-        (self.visit)(Line { scope, text: value.get().as_bytes(), label: &[] });
+        (self.visit)(Line { scope, text: value.get().as_bytes(), label: Some(&[]) });
         Some(())
     }
 }

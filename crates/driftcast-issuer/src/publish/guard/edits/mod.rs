@@ -6,17 +6,21 @@ mod reversal;
 mod tests;
 
 use driftcast_format::statement::Release;
-use driftcast_format::{Bytes, ClassName, Timestamp, Version};
+use driftcast_format::{Bytes, ClassName, Timestamp, Version, sha256};
+use rayon::prelude::*;
 
 use self::reversal::Comparison;
 pub use self::reversal::Reversal;
-use crate::history::Mark;
+use crate::history::{Mark, Source};
 use crate::publish::{Content, earlier_bundle, refused, rollout};
 use crate::replica::ledger::Ledger;
 use crate::replica::machine::Machine;
 use crate::replica::shelf::Shelf;
 use crate::replica::state::Entry;
 use crate::{IssuerError, Result, build};
+
+/// How many recent bundles are held in memory, and read side by side.
+const AT_ONCE: usize = 4;
 
 /// What the file of a publication was made from.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -66,6 +70,13 @@ pub enum EditRefusal {
         list(current)
     )]
     Reverses { class: ClassName, reversal: Reversal, current: Vec<Version> },
+    #[error(
+        "{class} was not published: the file is an edit of this issuer's last bundle, and another signer has since made \
+         the revocation {version}, which this issuer has only overheard. Make the change to that signer's bundle, or to \
+         active/{class} from a device that has it, and pass --if-version {}",
+        list(current)
+    )]
+    Unread { class: ClassName, version: Version, current: Vec<Version> },
 }
 
 fn list(versions: &[Version]) -> String {
@@ -155,13 +166,27 @@ pub(crate) fn refuse_reversal(machine: &Machine, ledger: &Ledger, class: &ClassN
     };
     let (sides, own) = (sides(ledger, class), ledger.own(class).map(|(own, _)| own));
     let is_replaced = |it: &&Entry| own == Some(*it) || sides.iter().any(|side| side.id() == it.mark.id());
+    let (history, current) = (ledger.state.history(class), Vec::from_iter(sides.iter().map(|side| side.rank.version)));
+    let is_unread = |side: &&&Mark| {
+        history.marks.get(**side) == Some(&Source::Colleague)
+            && ledger.trusts(class)(side)
+            && history.has_only_overheard(side)
+            && !sha256(bundle).starts_with(&side.rank.content.0)
+    };
+    if let Some(side) = sides.iter().find(is_unread) {
+        let shelf = Shelf::open(&machine.stores, &ledger.trust, class, own)?;
+        let last = shelf.releases.first().and_then(|last| build::bundle_of(last, &shelf));
+        shelf.check()?;
+        if last.is_some_and(|last| reversal::is_edit(&last, bundle)) {
+            return Err(EditRefusal::Unread { class: class.clone(), version: side.urgent(), current }.into());
+        }
+    }
     // What a revoked key signed may be a thief's.
     for entry in ledger.state.stocked(class).filter(is_replaced).filter(|it| ledger.trusts(class)(&it.mark)) {
         let shelf = Shelf::open(&machine.stores, &ledger.trust, class, Some(entry))?;
         let reversal = reversal_on(&shelf, bundle);
         shelf.check()?;
         if let Some(reversal) = reversal {
-            let current = sides.iter().map(|side| side.rank.version).collect();
             return Err(EditRefusal::Reverses { class: class.clone(), reversal, current }.into());
         }
     }
@@ -179,10 +204,12 @@ fn reversal_on(shelf: &Shelf<'_>, bundle: &[u8]) -> Option<Reversal> {
     let comparison = Comparison::new(&present, bundle)?;
     let needed = (0..=oldest).rev().filter(|place| steps.iter().any(|step| [step.0, step.1].contains(place)));
     let needed = Vec::from_iter(needed);
-    let bundles = build::bundles_of(needed.iter().map(|place| recent[*place]), recent[0], shelf);
+    let mut bundles = build::bundles_of(needed.iter().map(|place| recent[*place]), recent[0], shelf);
     let mut versions = Vec::from_iter(recent.iter().map(|_| None));
-    for (place, bundle) in needed.iter().zip(bundles) {
-        versions[*place] = bundle.and_then(|bundle| comparison.survey(&bundle));
+    for places in needed.chunks(AT_ONCE) {
+        let bundles = Vec::from_iter(bundles.by_ref().take(AT_ONCE));
+        let surveys = Vec::from_par_iter(bundles.into_par_iter().map(|bundle| comparison.survey(&bundle?)));
+        places.iter().zip(surveys).for_each(|(place, survey)| versions[*place] = survey);
     }
     let steps = steps.iter().filter_map(|&(before, after)| {
         Some((recent[after].place().id().version, versions[before].as_ref()?, versions[after].as_ref()?))

@@ -7,6 +7,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::lines::{self, Key};
 
+/// After this many lines, one in so many stands for them all in judging how alike two files are.
+const UNSAMPLED_LINES: usize = 4096;
+const SAMPLING: usize = 61;
 const SHOWN_LINES: usize = 10;
 const SHOWN_CHARS: usize = 120;
 
@@ -30,7 +33,8 @@ impl Display for Reversal {
 /// How a new file differs from the class's present bundle.
 pub(super) struct Comparison<'a> {
     files: [&'a [u8]; 2],
-    new: FxHashSet<Key>,
+    /// In order.
+    new: Vec<Key>,
     /// The lines that only one of the two has, each with its place in [`Survey::has`].
     changed: FxHashMap<Key, usize>,
     /// The labels that one line has in each file, where the new file has changed that line, each with the old line.
@@ -47,33 +51,43 @@ pub(super) struct Survey {
 }
 
 impl<'a> Comparison<'a> {
-    /// `None` unless both can be read, and their lines differ.
+    /// `None` unless both have text.
     pub fn new(present: &'a [u8], new_file: &'a [u8]) -> Option<Self> {
         let keys = |file| {
-            let mut keys = FxHashSet::default();
-            lines::each(file, &mut |line| _ = keys.insert(line.key())).map(|()| keys)
+            let mut keys = Vec::new();
+            lines::each(file, &mut |line| keys.push(line.key()))?;
+            keys.sort_unstable();
+            keys.dedup();
+            Some(keys)
         };
         let (old, new) = rayon::join(|| keys(present), || keys(new_file));
         let (old, new) = old.zip(new)?;
-        let changed = FxHashMap::from_iter(old.symmetric_difference(&new).copied().zip(0..));
-        drop(old);
-        let files = [present, new_file];
-        (!changed.is_empty()).then(|| Self { settings: settings(files, &changed), files, new, changed })
+        let (lost, gained) = (only_in(&old, &new), only_in(&new, &old));
+        let changed = FxHashMap::from_iter(lost.iter().chain(&gained).copied().zip(0..));
+        let (files, may_renew) = ([present, new_file], !lost.is_empty() && !gained.is_empty());
+        let settings = if may_renew { settings(files, &changed) } else { FxHashMap::default() };
+        Some(Self { files, new, changed, settings })
     }
 
     pub fn survey(&self, bundle: &[u8]) -> Option<Survey> {
         let (mut has, mut labelled) = (vec![false; self.changed.len()], FxHashMap::default());
-        let (mut shared, mut others) = (FxHashSet::default(), FxHashSet::default());
+        let (mut sample, mut count) = (FxHashMap::default(), 0);
         lines::each(bundle, &mut |line| {
-            let key = line.key();
-            (if self.new.contains(&key) { &mut shared } else { &mut others }).insert(key);
+            let (key, weight) = (line.key(), if count < UNSAMPLED_LINES { 1 } else { SAMPLING });
+            sample.extend((count % weight == 0).then_some((key, weight)));
+            count += 1;
             self.changed.get(&key).into_iter().for_each(|place| has[*place] = true);
             if !self.settings.is_empty() && self.settings.contains_key(&line.label()) {
                 *labelled.entry(line.label()).or_default() += 1;
             }
         })?;
-        let shorter = self.new.len().min(shared.len() + others.len());
-        Some(Survey { has, labelled, is_alike: 2 * shared.len() > shorter || (shorter == 0 && !self.new.is_empty()) })
+        let shared: usize = sample.iter().filter(|(key, _)| self.is_new(key)).map(|(_, weight)| weight).sum();
+        let shorter = self.new.len().min(sample.values().sum());
+        Some(Survey { has, labelled, is_alike: 2 * shared > shorter || (count == 0 && !self.new.is_empty()) })
+    }
+
+    fn is_new(&self, key: &Key) -> bool {
+        self.new.binary_search(key).is_ok()
     }
 
     /// Each step is a revocation's version, with the bundles before and after it. The latest comes first.
@@ -85,9 +99,8 @@ impl<'a> Comparison<'a> {
             let is_setting = |label| [before, after].iter().all(|it| it.labelled.get(label) == Some(&1));
             let renewed = self.settings.iter().filter(|(label, _)| is_setting(*label));
             let renewed = FxHashSet::from_iter(renewed.map(|(_, old_line)| old_line));
-            for (key, &place) in self.changed.iter().filter(|(key, _)| !renewed.contains(key)) {
-                let is_kept = self.new.contains(key);
-                if before.has[place] == is_kept && after.has[place] != is_kept {
+            for (key, &place) in self.changed.iter().filter(|(_, place)| before.has[**place] != after.has[**place]) {
+                if before.has[place] == self.is_new(key) && !renewed.contains(key) {
                     reversed.entry(*key).or_insert(version);
                 }
             }
@@ -106,6 +119,21 @@ impl<'a> Comparison<'a> {
         }
         Reversal { shown, count }
     }
+}
+
+/// Whether both are text, and `new_file` could be an edit of `old`.
+pub(super) fn is_edit(old: &[u8], new_file: &[u8]) -> bool {
+    Comparison::new(old, new_file).and_then(|comparison| comparison.survey(old)).is_some_and(|old| old.is_alike)
+}
+
+/// Both must be in order.
+fn only_in(keys: &[Key], others: &[Key]) -> Vec<Key> {
+    let mut others = others.iter().peekable();
+    let is_missing = |key: &&Key| {
+        while others.next_if(|other| other < key).is_some() {}
+        others.peek() != Some(key)
+    };
+    keys.iter().filter(is_missing).copied().collect()
 }
 
 /// See [`Comparison::settings`].

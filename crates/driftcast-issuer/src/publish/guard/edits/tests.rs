@@ -51,7 +51,8 @@ fn json(ids: &[String]) -> serde_json::Value {
 type Form = fn(&[String]) -> Vec<u8>;
 
 /// Each of these has the same lines.
-const TEXTS: [Form; 15] = [
+const TEXTS: [Form; 16] = [
+    |ids| format!("\"{}\"", ids.join("\"\r\n\"").replace(' ', "\";\"")).into(),
     |ids| lines(ids).into(),
     |ids| ids.join("\r\n").into(),
     |ids| ids.join("\r").into(),
@@ -74,7 +75,8 @@ const JSONS: [Form; 4] = [
     |ids| gzip(format!("\u{feff}{}", json(ids)).as_bytes()),
     |ids| format!("eyJhbGciOiJub25lIn0.{}.", BASE64_URL_SAFE_NO_PAD.encode(json(ids).to_string())).into(),
 ];
-const RECORDS: [Form; 2] = [
+const RECORDS: [Form; 3] = [
+    |ids| format!(r#"[{{"n": 1, "id": "{}"}}]"#, ids.join(r#""}, {"n": 1, "id": ""#)).into(),
     |ids| serde_json::Value::from_iter(ids.iter().map(|id| serde_json::json!({"id": id, "n": 1}))).to_string().into(),
     |ids| {
         format!("{:#}", serde_json::Value::from_iter(ids.iter().map(|id| serde_json::json!({"id": id, "n": 1})))).into()
@@ -115,6 +117,11 @@ fn only_a_file_that_shares_over_half_of_its_lines_is_an_edit() {
     for (before, after, new) in [("1\n", "2\n", "1\n"), ("1\n", "1\n2\n", "1\n3\n"), ("\n", "2\n", "3\n")] {
         assert!(judge(before, after, new).is_some(), "{new}");
     }
+}
+
+#[test]
+fn fields_do_not_run_together() {
+    assert!(judge("1,23\n4,5\n", "1,23\n4,5\n12,3\n", "1,23\n4,5\n").unwrap().contains("12,3"));
 }
 
 #[test]
@@ -161,7 +168,7 @@ fn a_few_lines_are_shown_short_and_with_no_control_codes() {
 
 proptest::proptest! {
     #[test]
-    fn no_damage_to_a_file_causes_a_panic(form in 0..23usize, place: usize, byte: u8, len: usize) {
+    fn no_damage_to_a_file_causes_a_panic(form in 0..24usize, place: usize, byte: u8, len: usize) {
         let mut file = [&TEXTS[..], &JSONS, &ARCHIVES].concat()[form](&ids(&[]));
         let (whole, place) = (file.clone(), place % file.len());
         file[place] = byte;
