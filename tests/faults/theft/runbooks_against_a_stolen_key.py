@@ -3,7 +3,7 @@
 The thief has a copy of the first online keys. He publishes every class, and one of his own, several times a second, and runs a daemon beside the
 gateway to the end. A runbook that does not revoke is followed by "The issuer's key was stolen". Then these trucks must hold the operator's bundles and none of the
 thief's: one that was always there, one that left with the thief's bundles, and new ones with the old and the new trust file. `issuer status` must pass.
-CASE=RUNBOOK[,bucket][,delegate][,routine][,ahead][,mixed] runs one case (mixed: trucks of c62db97). Without it four run, or with ALL=1 all 32,
+CASE=RUNBOOK[,bucket][,delegate][,routine][,ahead][,mixed] runs one case (mixed: trucks of 0.2.0). Without it four run, or with ALL=1 all 32,
 each in a namespace of its own and with the options in MORE. With --control there is no thief.
 Usage: runbooks_against_a_stolen_key.py DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""
 
@@ -68,7 +68,7 @@ def publish(cls, flags="", at="A", how=step):
 
 
 def truck(name, port, trust="trust.json"):
-    program = os.environ["DRIFTCAST_C62DB97"] if "mixed" in options and name != "late" else BIN
+    program = os.environ["DRIFTCAST_8E85C00"] if "mixed" in options and name != "late" else BIN
     if not os.path.exists(name):
         subprocess.run([program, *f"device init {name} --trust {trust}".split()], check=True, capture_output=True)
     procs.append(subprocess.Popen([program, *f"device run {name} --trust {trust} {link(port, 7002)}".split()], stderr=subprocess.DEVNULL))
