@@ -58,6 +58,7 @@ These are dry runs on an 8 MB list after 15 revocations, on a host whose load wa
 | First version, with a hash set for each bundle | 4.6 to 5.1 s | 79 to 84 MB |
 | Now, as text | 2.3 to 2.4 s | 77 MB |
 | Now, as JSON | 2.9 to 3.2 s | 160 MB |
+| Now, as gzip, which takes 4.8 to 5.1 s and 83 MB with `--if-version` | 6.5 to 6.6 s | 154 MB |
 
 The gain came from three changes, which were not measured apart. An old bundle's lines are looked up only among the few that the new file changes. Likeness is judged from a sample, and labels are read only if a line was replaced.
 A machine that has no copy of the old bundles patches each from the one before, and so expands one checkpoint and not sixteen.
