@@ -40,8 +40,12 @@ fn peak_bytes(truck: &Truck) -> u64 {
 
 /// A copy of the mirror as it is now.
 fn snapshot(rig: &Rig) -> std::path::PathBuf {
-    succeeds(Command::new("cp").arg("-r").arg(&rig.dir).arg(rig.fleet.path("old")));
-    rig.fleet.path("old")
+    let old = rig.fleet.path("old");
+    fs::create_dir(&old).unwrap();
+    // The writer's temporary files beside these come and go.
+    let served = ["head", "heartbeats", "statements", "payloads"];
+    succeeds(Command::new("cp").arg("-r").args(served).arg(&old).current_dir(&rig.dir));
+    old
 }
 
 #[test]

@@ -282,7 +282,11 @@ fn junk_is_counted_by_its_reason() {
     let _daemon = rig.device.start_as(command.arg("--api").arg(rig.api.to_string()));
     let malformed = || rig.metric("driftcast_refused_total{reason=\"malformed\"}");
     assert_eq!(malformed(), Some(0.0), "a series that appears only with its first count has no rate");
-    UdpSocket::bind(junk_at).unwrap().send_to(&[0xEE; 100], device_at).unwrap();
+    let socket = UdpSocket::bind(junk_at).unwrap();
+    socket.send_to(&[0xEE; 100], device_at).unwrap();
+    wait_until("the wire drops what lacks its seal", || rig.device.link_count("dropped_frames") == 1);
+    // A frame that starts with padding asks for nothing, so it reaches the node without a seal.
+    socket.send_to(&[&[0][..], &[0xEE; 99]].concat(), device_at).unwrap();
     wait_until("the junk is counted", || malformed() == Some(1.0));
 }
 
