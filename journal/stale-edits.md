@@ -35,6 +35,7 @@ Refusing a revocation by mistake is nearly as bad as losing one, so most of the 
 | A date or a serial number in a heading | refuse every publication after a revocation | A line that is alone with its label, in all four files, may take a new value. |
 | JSON on one line, as `opa build` writes it | miss everything | Values and items are lines, under their path. |
 | Indented JSON, or a list in Rego | refuse, since the last item gains a comma | Separators do not count. |
+| A list on one line, in Rego or YAML | miss, as a tester showed: it passed for a setting with a new value | The items between its brackets are lines. |
 | `allowed: false` under many names | miss | An indented line is keyed by its headings. |
 | A CRL in PEM | refuse, since its first lines stay and its last change | A block is one line. |
 

@@ -162,6 +162,13 @@ impl Reader<'_> {
             while let Some((_, scope_len)) = headings.pop_if(|(heading_indent, _)| *heading_indent >= indent) {
                 scope.truncate(scope_len);
             }
+            if let Some((name, items)) = named_list(line) {
+                (self.visit)(Line { scope: &scope, text: name, label: None });
+                let scope = format!("{scope}{}: ", String::from_utf8_lossy(name));
+                let items = items.split(|byte| *byte == b',').map(<[u8]>::trim_ascii).filter(|item| !item.is_empty());
+                items.for_each(|text| (self.visit)(Line { scope: &scope, text, label: None }));
+                continue;
+            }
             (self.visit)(Line { scope: &scope, text: line, label: None });
             if b":{[".contains(last) && headings.len() < MAX_DEPTH && start.len() < MIN_BASE64_CHARS {
                 headings.push((indent, scope.len()));
@@ -218,6 +225,16 @@ fn label(line: &[u8]) -> &[u8] {
         Some(end) if !line[end].is_ascii_digit() => &line[..end],
         _ => line.split(|byte| !byte.is_ascii_alphabetic()).find(|word| !word.is_empty()).unwrap_or_default(),
     }
+}
+
+/// The start and the items of a line such as `revoked := {1, 2}`, whose items count as lines under a heading.
+fn named_list(line: &[u8]) -> Option<(&[u8], &[u8])> {
+    let line = line.strip_suffix(b";").unwrap_or(line);
+    let (name, items) = line.split_last().filter(|(last, _)| b"]}".contains(last)).and_then(|(_, start)| {
+        let open = memchr::memchr2(b'[', b'{', start)?;
+        Some((start[..open].trim_ascii(), &start[open + 1..]))
+    })?;
+    matches!(name.last(), Some(b':' | b'=')).then_some((name, items))
 }
 
 /// The block that `text` starts with, and its length.

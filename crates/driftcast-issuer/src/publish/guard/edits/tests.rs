@@ -88,7 +88,10 @@ const ARCHIVES: [Form; 4] = [
     |ids| [zip("notes", "none", false), zip("list", &lines(ids), true)].concat(),
     |ids| [zip("v2/list", &lines(ids), false), zip("notes", "none", true)].concat(),
 ];
-const RULES: [Form; 1] = [|ids| format!("package x\ndeny := {{\n  \"{}\"\n}}\n", ids.join("\",\n  \"")).into()];
+const RULES: [Form; 2] = [
+    |ids| format!("package x\ndeny := {{\n  \"{}\"\n}}\n", ids.join("\",\n  \"")).into(),
+    |ids| format!("package x\ndeny := {{\"{}\"}}\n", ids.join("\", \"")).into(),
+];
 const EMBEDDED: [Form; 1] = [|ids| format!(r#"{{"list": "{}"}}"#, BASE64_STANDARD.encode(lines(ids))).into()];
 
 #[test]
