@@ -153,7 +153,8 @@ floor would otherwise wait for as long as its clock was fast. But the clock then
 `two_clocks_that_go_back_alike_after_days_off_give_no_time` gave a time that was two days early, and now gives none.
 
 Time that the device itself added at a boot, because its two clocks disagreed, can still be taken away without that mark. History seed 71159, with rollouts, showed that heartbeats took
-away more than that: they also bore out a step of 5 s from before the boot, and an age was 2 s low. They now remove only what that start added. A restart in between forgets the amount, and leaves the old rule.
+away more than that: they also bore out a step of 5 s from before the boot, and an age was 2 s low. They now remove only what boots added.
+The first fix forgot that amount at a restart, after which the age was 2 s low again, so the saved clock now has it. A clock that 0.2.0 saved lacks it, and keeps the old rule until the wall clock is next believed.
 A clock that has stopped and is set again starts afresh, as any such clock does.
 
 Exempting steps of over a year was considered, since it would have spared a hardware clock that once read decades ahead. It lost because the two runs are the same at any size.

@@ -75,6 +75,8 @@ pub struct SavedClock {
     pub signed: Option<(i64, Timestamp)>,
     pub lone_step: LoneStep,
     pub is_set_back: bool,
+    /// How much of the kept time boots have added in doubt.
+    pub added_ms: i64,
     /// The latest time that a signed date or a time service has shown.
     pub proven_ms: Option<i64>,
     /// How far the hardware clock was ahead of the wall clock, if there was one.
@@ -94,7 +96,7 @@ impl SavedClock {
 
     /// Whether sums with these numbers are safe from overflow.
     pub fn is_sane(&self) -> bool {
-        let times = [self.uptime_ms, self.wall_ms, self.kept_ms, self.signed.unwrap_or_default().0];
+        let times = [self.uptime_ms, self.wall_ms, self.kept_ms, self.added_ms, self.signed.unwrap_or_default().0];
         times.iter().chain(&self.proven_ms).chain(&self.hardware_lead_ms).all(Self::is_sane_ms)
     }
 
@@ -129,6 +131,8 @@ pub struct Clock {
     lone_step: LoneStep,
     /// How much of the kept time's advance at this start may be owed to a step that the boot undid.
     doubted_ms: i64,
+    /// The same, over all the starts since the wall clock was last believed.
+    added_ms: i64,
     /// Set if nothing timed the boot before this start: how far behind the kept time was known to be until then.
     lag_before_gap_ms: Option<i64>,
 }
@@ -164,6 +168,7 @@ impl Clock {
             earliest: Earliest::default(),
             lone_step,
             doubted_ms,
+            added_ms: 0,
             lag_before_gap_ms,
         };
         if let Some(saved) = saved {
@@ -211,6 +216,7 @@ impl Clock {
         if !is_same_boot && passed_ms.is_some() {
             self.add_missed_time(saved, now);
         }
+        self.added_ms = saved.added_ms + self.doubted_ms;
         // A wall clock that only resumed must not be taken for one that has been set.
         let lead_ms = (saved.wall_ms - saved.kept_ms).max(0);
         if passed_ms.is_none() && (0..lead_ms + RESUMED_MS).contains(&(self.wall_ms - self.kept_ms)) {
@@ -277,7 +283,8 @@ impl Clock {
     }
 
     fn believe_wall(&mut self) {
-        (self.kept_ms, self.is_timed, self.lone_step, self.doubted_ms) = (self.wall_ms, true, LoneStep::None, 0);
+        (self.kept_ms, self.is_timed, self.lone_step) = (self.wall_ms, true, LoneStep::None);
+        (self.doubted_ms, self.added_ms) = (0, 0);
     }
 
     /// Takes the date of a statement that had been heard by `now`. One that is far ahead of the kept time does not bear
@@ -313,11 +320,11 @@ impl Clock {
         if is_set_forward || is_set_back {
             // A clock that had stopped, and has been set since, owes nothing to its earlier steps.
             self.is_set_back &= self.is_timed;
-            let (has_added, undoubted_ms) = (self.doubted_ms > 0, self.kept_ms - self.doubted_ms);
+            let (has_added, undoubted_ms) = (self.added_ms > 0, self.kept_ms - self.added_ms);
             let is_wild = undoubted_ms > self.wall_ms + WILD_MS;
             self.is_set_back |= is_wild;
             self.believe_wall();
-            // Heartbeats may take away what this start added, but bear out no smaller step back from before it.
+            // Heartbeats may take away what boots have added, but bear out no smaller step back beside that.
             if is_set_back && !is_wild && has_added {
                 self.kept_ms = self.kept_ms.max(undoubted_ms);
             }
@@ -437,6 +444,7 @@ impl Clock {
             signed: self.signed.map(|(signed_ms, time)| (signed_ms + uptime_ms, time)),
             lone_step: self.lone_step,
             is_set_back: self.is_set_back,
+            added_ms: self.added_ms,
             proven_ms: self.proven_ms.map(|proven_ms| proven_ms + uptime_ms),
             hardware_lead_ms: self.hardware_lead_ms(),
         }

@@ -359,6 +359,8 @@ fn a_hardware_clock_that_was_set_after_the_node_stopped_adds_time_only_until_hea
 fn late_heartbeats_take_away_no_more_than_the_hardware_clock_added() {
     let world = booted(after(World::new(true, 0), &[Step(-5 * SECOND)]), 0, 5 * SECOND);
     assert_eq!(world.time_ms(), Some(world.true_ms + 5 * SECOND + JITTER_MS));
-    let world = after(world, &[Hear(2 * SECOND), Pass(60 * SECOND), Hear(2 * SECOND)]);
-    assert_eq!(world.time_ms(), Some(world.true_ms));
+    for stop in [Pass(HOUR), Restart(HOUR), Reboot(HOUR)] {
+        let world = after(world, &[stop, Hear(2 * SECOND), Pass(60 * SECOND), Hear(2 * SECOND)]);
+        assert_eq!(world.time_ms(), Some(world.true_ms), "{stop:?}");
+    }
 }

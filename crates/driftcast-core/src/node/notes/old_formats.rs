@@ -55,6 +55,7 @@ fn clock_of((boot, uptime_ms, wall_ms, kept_ms, is_timed, signed): OldClock) -> 
         signed,
         lone_step,
         is_set_back,
+        added_ms: 0,
         proven_ms,
         hardware_lead_ms,
     }
