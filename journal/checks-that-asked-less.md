@@ -44,7 +44,7 @@ The old check took each release that a rotation signs for the class's newest bun
 and a device that has the successor must refuse it, so the old check demanded going backward. Its replacement ignored shortcuts, which was more than that needed.
 A device must now take a shortcut from its partner, in the time for that bundle, if it has had neither the revocation nor a successor. A shortcut also counts as an urgent version
 that a later release brings. The explorer's first 640 seeds pass, but for 639. That one has no rotation, and fails alike with the other check:
-a routine release takes longer than the 1.2 s allowed. It was not traced.
+it found [a holder that could not pass its release on](bugs/evicted-step-strands-a-release.md#the-step-did-not-come-back-if-its-release-had-a-successor).
 
 ### The refusal after an unpacked backup
 

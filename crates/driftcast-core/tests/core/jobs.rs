@@ -201,6 +201,24 @@ fn an_active_release_whose_step_made_way_in_vain_is_served_again_once_there_is_r
     fetch(&mut holder, &mut Device::new(&signer, 2, radio(1400)).holding(&first), &second, 0.0, 5.0);
 }
 
+#[test]
+fn an_evicted_step_comes_back_although_its_release_has_a_successor() {
+    let (mut signer, bytes) = (Signer::new(1400, 0), noise(1, 100_000));
+    let first = signer.whole("maps", &bytes, false);
+    let revocation = signer.step("maps", &[&bytes[..], &noise(2, 10_000)].concat(), true);
+    let active = signer.step("maps", &[&revocation.bundle[..], &noise(3, 1_000)].concat(), false);
+    let successor = signer.step("maps", &[&active.bundle[..], &noise(4, 1_000)].concat(), false);
+    let mut holder = Device::new(&signer, 1, radio(1400)).holding(&first).holding(&active);
+    holder.files().size_bytes = Some(0);
+    holder.hear_statement(successor.release.statement());
+    (0..20).for_each(|_| holder.pass(SECOND));
+    assert!(!holder.files().objects.contains_key(&Key::Payload(active.release.segments[0].id)));
+
+    holder.files().size_bytes = None;
+    (0..5).for_each(|_| holder.pass(SECOND));
+    fetch(&mut holder, &mut Device::new(&signer, 2, radio(1400)).holding(&first), &active, 0.0, 10.0);
+}
+
 /// A device whose disk was all but full when `revocation` came.
 fn revoked_on_a_full_disk(signer: &Signer, held: [&Published; 2], revocation: &Published) -> Device {
     let device = held.into_iter().fold(Device::new(signer, 1, radio(1400)), Device::holding);

@@ -303,8 +303,7 @@ impl<'a> Room<'a> {
         let fetches = is_newest && !is_behind;
         for spec in release.payloads().filter(|spec| Service::of(library, release, spec) == service) {
             // Whoever has a version active must be able to serve it, even if it knows of a later one.
-            let is_made =
-                || library.lacked_bytes(spec) == 0 || (checkpoints && remaking(library, class, release).is_some());
+            let is_made = || library.is_in_hand(spec) || (checkpoints && remaking(library, class, release).is_some());
             let holding = library.holdings.get(&spec.id);
             let is_started = holding
                 .is_some_and(|held| is_newest || held.partial().is_some_and(|partial| partial.tried_recompressing));
