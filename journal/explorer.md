@@ -198,6 +198,23 @@ These changes were made after seeds failed, so each is listed.
 | Eight slow hops in 600 s | Holder contact starts afresh at each hop. | 600 s a hop, below 30 kbps. |
 | A black hole's announcements to be harmless | An empty or unchanged bundle needs only its statement, so the black hole delivered it, which the referee calls implausible. | It does not announce those. |
 
+## Seven histories and a pair, at 0.2.0
+
+Each of these seeds fails on a build of 0.2.0's lab. All but 639 and 70133 are histories with rollouts.
+
+| Seed | Check | Cause |
+|---|---|---|
+| 71159 | `age` | A wrong answer, [now fixed](clocks.md). Heartbeats bore out a small step back of the clock. |
+| 639 | `pair` | A holder kept two revocations from a neighbour. [It is fixed](bugs/evicted-step-strands-a-release.md#the-step-did-not-come-back-if-its-release-had-a-successor). |
+| 70133, 71003, 71202, 71225 | `convergence` | An alarm comes after its remedy. [It is open](bugs/rebuilt-issuer-sets-a-release-aside.md). |
+| 71103 | `error` | The oracle's mistake, [since mended](bugs/stale-spare-vouched-for-restore.md). A block image set the spare back to before a restore that the directory had recorded. Such a spare cannot show that the directory is the latest, so refusing a routine release is right. |
+| 71112 | `terms` | The oracle's mistake, which is still there. |
+
+In 71112 a delegate schedules a bundle for everyone, the date passes, and it schedules another. No machine signs a delegated class's bundle on its date, so the first schedule is still the latest decision.
+The issuer takes its bundle for the general one, as [it was designed to](bugs/delegates-past-schedule-swallows-a-publication.md). The oracle demands the general bundle from before that date, which would take every device back to it.
+A right check would demand the scheduled bundle there, and forbid the older one. It was left unchanged, so that whoever traced the failure does not also excuse it. This cause comes from reading
+`rollout::step` and `check_rollout`, and the signed release was not printed.
+
 ## Wrong guesses
 
 - Frames were expected to be the cost of a run. About 60% of it was the patch coder, at 0.77 core-seconds a seed.

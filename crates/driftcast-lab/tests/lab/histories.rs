@@ -261,3 +261,10 @@ fn a_truck_that_sleeps_through_a_date_activates_the_bundle_unless_it_has_heard_a
         holds(&[&schedule[..], news, &[Sleep { device: 0, ms: 700_000 }]].concat());
     }
 }
+
+#[test]
+fn a_second_urgent_publication_ends_the_conflict_with_a_release_that_a_rebuilt_issuer_had_set_aside() {
+    let outage = [Share, Connect { site: 0, reach: Reach::Out }, PUBLISH, MEET, Rotate { site: 1 }];
+    let rebuild = [Rebuild { site: 0, from_old_trust: true }, Meet(ISSUER, Who::Site(1)), MEET];
+    holds(&[&outage[..], &rebuild, &[Rotate { site: 0 }, PUBLISH, MEET]].concat());
+}
