@@ -52,7 +52,7 @@ fn shared(rig: Rig) -> [Rig; 2] {
     let mut rigs = rig.share(&FakeDisk::new(2));
     for (rig, name) in rigs.iter_mut().zip(["first", "second"]) {
         rig.issuer = rig.issuer.clone().on_machine(name);
-        rig.issuer.claim_lane().unwrap();
+        rig.issuer.enlist().unwrap();
         rig.exported("list").unwrap();
     }
     rigs
