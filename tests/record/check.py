@@ -34,7 +34,7 @@ def check(E):
         if not ok: bad[name].append((e, why))
     last = max((e['t'] for e in E if e['k'] == 'ilog'), default=0); K = collections.defaultdict(list)
     for e in E:
-        if e['t'] <= last or e['k'] in ('run', 'enrol', 'hook', 'panic', 'died', 'settled', 'harness', 'audit'): K[e['k']].append(e)
+        if e['t'] <= last or e['k'] in ('run', 'enrol', 'hook', 'panic', 'died', 'settled', 'harness', 'audit', 'overtaken'): K[e['k']].append(e)
     bucket = K['run'][0]['args']['bucket']; decides = K['decide']; acked = [e for e in decides if e['rc'] == 0 and not e['dry'] and not e['got'].get('unchanged')]
     skews = [x for x in K['clock'] if x['d'] in 'ABM' and x['error']]
     def skew(t, sign, c='maps'): return max([0] + [x['error'] * sign for x in skews if x['t'] < t and (x['d'] != 'M' or c in ('maps', 'dis'))])  # the most that a signer of the class has been fast, or slow
@@ -334,15 +334,16 @@ def check(E):
                 if v != general(c, v) and was_at and was_at < v: claim('D3 R8 no stage is joined below a version that was heard of', v >= w, e, (c, heard_of, s))
             if general(c, s['newest_version'] or 0) > w: heard_of = (general(c, s['newest_version']), t1)
             was_at = v
-        known = (0, 0); heard = None
+        known = (0, 0)
         for t0, t1, v, h, e in sorted((o for o in obs if o[4]['k'] == 'status'), key=lambda o: o[0]):
             s = e['got']['classes'][c]
             if during(d, ('wipe', 'restore', 'floor', 'kill', 'cache', 'power', 'upgrade', 'clock', 'full'), known[1] - 3, t1) or e['got']['daemon'] != 'running': known = (0, t1)
             if s['state'] == 'current' and known[1] < t0: claim('T3 current hides no version shown before' + ' (across a new root)' * (e['got']['epoch'] > known[0] >> 40), v >= general(c, known[0]), e, (c, known, s))
-            if heard and v and (heard[2] or 0) < v < heard[0] and heard[3] == e['got']['epoch'] and not any(x['d'] == d and heard[1] - 1 < x['t'] < t1 for x in K['stopping']):
-                claim('B3 D3 a superseded release is activated only for an urgent version', any(l['urgent'] and (heard[2] or 0) < w <= v for w, l in rel[c].items()), e, (c, heard, s))
-            heard = s['progress'] and s['progress']['total_bytes'] and s['state'] == 'fetching' and (general(c, s['newest_version']), t1, v, e['got']['epoch'])
             if (s['newest_version'] or 0) > known[0] and e['got']['daemon'] == 'running': known = (s['newest_version'], t1)
+    for e in K['overtaken']:  # an activation that had begun may end, within 2 s unless a fault holds it up
+        c, v = e['c'], general(e['c'], e['version'])
+        if e['at'] < last and e['newer'] >> 40 == v >> 40 and not during(e['d'], ('pause', 'full'), e['since'], e['at']):
+            claim('B3 D3 a superseded release is activated only for an urgent version', e['at'] < e['since'] + 2 or any(l['urgent'] and e['before'] < w <= v for w, l in rel[c].items()) or rel[c].get(v, {}).get('resigned') and any(l['urgent'] and l['sha256'] == rel[c][v]['sha256'] for l in rel[c].values()), e)
     for e in K['forgotten']:
         u, r = e['urgent'], e['routine']; holders = 0
         for (d, c), obs in seen.items():
@@ -508,8 +509,11 @@ def doctor(E, base):
     lies.update({'R1 R4 staging and halting keep the general bundle / without the bucket': cut_off_halt, 'I20 an outage revocation conflicts with one made meanwhile': lambda F: pick(F, kind('crossed', named=True)).update(named=False),
             'I7 an outage release costs no version to go back to': lambda F: pick(F, kind('crossed', rc=0)).update(rc=1), 'D4 no dispute without a conflict': lambda F: pick(F, lambda e: shown(e) and e['got']['classes'].get('dis', {}).get('version'), 0)['got']['classes']['dis'].update(state='disputed', note='')})
     lies['I10 an urgent rollback that may undo a revocation needs --unheard'] = lambda F: pick(F, lambda e: e['k'] == 'decide' and e['rc'] == 0 and e['unheard'] and e['alone']).update(unheard=False)
-    def stale(F): e = pick(F, lambda e: e['k'] == 'decide' and e['rc'] == 0 and e['base'] and e['c'] == 'rev' and not e['alone'] and not e['got'].get('unchanged'), .9); e.update(base=str(pick(F, kind('decide', c='rev', rc=0), 0)['got']['version']))
+    def stale(F):
+        edits = [e for e in decides if e['rc'] == 0 and e['base']]; pick(edits, bool)
+        for e in edits: e.update(base=str(pick(F, kind('decide', c=e['c'], rc=0), 0)['got']['version']))
     lies.update({'E1 --if-version replaces just that version': stale, 'E1 get gives a release': lambda F: pick(F, kind('get', rc=0)).update(sha='5' * 64)})
+    lies['B3 D3 a superseded release is activated only for an urgent version'] = lambda F: F.append(dict(k='overtaken', t=0, d='off', c='rev', version=(v := cls(F)['version']), before=v, newer=v + 1, since=0, at=5))
     def unname(F): pick(F, lambda e: e['k'] == 'decide' and e['op'] == 'rollback' and e['rc'] == 0 and e['undo']).update(urgent=False, undo=[])
     lies.update({'I10 a rollback undoes only the revocations that were chosen': unname, 'I4 I9 a mistake is refused': lambda F: pick(F, kind('mistake', kind='I4')).update(rc=0),
             'C3 C9 faults has each class that is not in force': lambda F: [e['got'].update(faults={}) for e in F if e['k'] == 'status' and e['got']]})

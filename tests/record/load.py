@@ -10,6 +10,7 @@ A round is: load with faults; heal; wait, with no new publication, for all to ag
 import argparse
 import base64
 import contextlib
+import datetime
 import fcntl
 import glob
 import gzip
@@ -629,10 +630,10 @@ def forget(kind, r):  # a revocation of `dis` goes out, and then a routine relea
     while u and v and not named and now() < t0 + 70: rc, g = issuer_status('A'); named = rc and any(c['class'] == 'dis' and (c['conflict'] or c['suspected_theft']) for c in (g or {}).get('classes', ())); time.sleep(1)
     if u and v: rec('forgotten', kind=kind, urgent=u, routine=v, t0=t0, named=bool(named))
     decide('A', 'dis', urgent=True)
-def crossed(r):  # runbook 9: A loses the bucket, and B publishes and revokes in `dis`, which A's daemon may overhear. Then A revokes, or halts its rollout
+def crossed(r):  # runbook 9: A loses the bucket, and B publishes and revokes in `dis`, which A's daemon may overhear. Then A revokes. Or B is idle, and A halts its rollout
     if not N['B'].busy.acquire(timeout=10): return
-    halts = r.random() < .5 and decide('A', 'dis', stage=['50%']) == 0; outage(['A'], True); time.sleep(.5)
-    made = [last['dis'] for urgent in (False, True) if decide('B', 'dis', urgent=urgent) == 0]; time.sleep(r.choice([0, 2, 2]))
+    halts = r.random() < .35 and decide('A', 'dis', stage=['50%']) == 0; outage(['A'], True); time.sleep(.5)
+    made = [last['dis'] for urgent in (False, True) if not halts and decide('B', 'dis', urgent=urgent) == 0]; time.sleep(r.choice([0, 2, 2]))
     u = decide('A', 'dis', 'halt' if halts else 'publish', urgent=True, alone=True, unheard=halts) == 0 and last['dis']; time.sleep(3); outage(['A'], False); t0 = now()
     if u and made and made[-1]['urgent']:
         named = alarm('AB', 'conflict'); back = cli('issuer', 'rollback', 'B', 'dis', made[-1]['version'], '--urgent', '--dry-run', '--unheard', '--undo', u['version'])
@@ -786,6 +787,16 @@ def settle(nodes, want, secs, why):
         rec('settled', d=n.name, why=why, want=want(n), got=slim(g), files=hashes, waited=now() - t0)
         if n.name in late and now() - t0 > secs and n.name not in ('j1', 'h2'): copy(n.name + '/', f'stuck-{n.name}-{int(now())}')
 
+def overtaken(d):  # what a device with a right clock activated after it had logged the statement of a later version
+    newest, active = {}, {}
+    for l in open(f'logs/{d}', errors='replace'):
+        if ' is ready' in l: newest, active = {}, {}
+        if not (m := re.match(r'(\S+)Z +INFO (\S+): version (\d+) is (announced|active)', l)): continue
+        at, c, v = datetime.datetime.fromisoformat(m[1] + '+00:00').timestamp(), m[2], int(m[3]); later = [x for x in newest.get(c, ()) if x[0] > v]
+        if m[4] == 'announced': newest.setdefault(c, []).append((v, at)); continue
+        if later: rec('overtaken', d=d, c=c, version=v, before=active.get(c, 0), newer=later[0][0], since=later[0][1], at=at)
+        active[c] = v
+
 def main():
     global MACHINES
     MACHINES = ['A', 'B'] if A.bucket else ['A']; using.update({m: Use() for m in ('A', 'B', 'M', 'CI')}); rec('run', args=vars(A))
@@ -860,6 +871,7 @@ def main():
         for h in holders: h.cut(False)
         drain_hooks()
     if not A.no_drills: drills(); drain_hooks()
+    [overtaken(n.name) for n in devices if n.name not in offsets]
     for path in glob.glob('logs/*'):
         for l in open(path, errors='replace'):
             if 'panicked' in l: rec('panic', d=path, text=l)
