@@ -127,7 +127,7 @@ class Node:
             w += [f'--hook={c}={HERE}/hook {s.name}' for c in HOOKED if s.name[0] != 'n' and c in (s.classes or CLASSES)]
         w = [x for x in w if not x.startswith(RELOADED)] + ['--config', f'{s.name}.toml']; s.configure()
         p = s.p = subprocess.Popen(['nsenter', '-t', str(s.ns.pid), '-n', program(s.name), *w], env=dict(ENV, **envs.get(s.name, {})), stdout=open(f'logs/{s.name}', 'a'), stderr=subprocess.STDOUT)
-        p.asked = False; procs.append(p); rec('start', d=s.name, earlier=program(s.name) != BIN)
+        p.asked = False; s.started = now(); procs.append(p); rec('start', d=s.name, earlier=program(s.name) != BIN)
         def watch():
             p.wait()
             if not p.asked: rec('died', d=s.name, rc=p.returncode); say('DIED', s.name, p.returncode)
@@ -658,7 +658,8 @@ def rival(r):  # the issuer and the delegate both sign `dis`; one revokes, and t
 def theft(r):  # a copy of the keys signs `dis`, and a parcel takes that to a gateway; then runbook 4
     t = f'in/thief{next(serial)}'; open(t + '.in', 'wb').write(FEEDS['dis'].next())
     with using['A']: any(cli('issuer', 'join', t, '--trust', 'A/trust.json', f'--key={k}')['rc'] == 0 for k in glob.glob('A/keys/release-*'))
-    got = parsed(must('issuer', 'publish', t, 'dis', t + '.in', '--urgent', '--json')); rec('stolen', got=got); e = cli('issuer', 'export', t, t + '.parcel'); g = r.choice(['g0', 'g2']); t0 = now()
+    if not (got := parsed(cli('issuer', 'publish', t, 'dis', t + '.in', '--urgent', '--json'))): return  # a killed rotation can leave it a key that signs nothing
+    rec('stolen', got=got); e = cli('issuer', 'export', t, t + '.parcel'); g = r.choice(['g0', 'g2']); t0 = now()
     lacks = re.search('the file lacks (.*), whose newest releases this issuer has lost', e['err'])  # a thief has only the class that it signed
     assert os.path.exists(t + '.parcel') and (e['rc'] == 0 or e['rc'] == 1 and lacks and not re.search(r'\bdis\b', lacks[1])), e
     if cli('device', 'import', g, t + '.parcel')['rc'] == 0 and (status(N[g]) or {'classes': {}})['classes'].get('dis', {}).get('version') == got['version']: rec('theft', d=g, t0=t0, named=alarm('A', 'suspected_theft'))
@@ -854,6 +855,7 @@ def main():
         def wanted(final=False): return {c['class']: c['version'] for m in ('A', 'M') for c in (issuer_status(m, final)[1] or {'classes': []})['classes'] if (c['class'] == 'maps') == (m == 'M')}
         want = wanted(); settle(devices, lambda n: want, A.settle, 'fleet'); wanted(True); t0 = now()
         while now() < t0 + 22 and any(x['behind'] or x['unknown'] or x['current'] + x['rejected'] != len(GUESTS) or x['staged'] for x in coverage() or () if want.get(x['c']) == x['version']): time.sleep(3)
+        time.sleep(max(0, N['g2'].started + 55 - now()))  # a gateway that has restarted learns each guest's classes and stage at its next poll
         coverage(True, want=want, waited=now() - t0)
         if A.bucket: issuer_status('B', True)
         parcel(N['g0'], N['off']); settle([N['off']], lambda n: want, 0, 'parcel')
