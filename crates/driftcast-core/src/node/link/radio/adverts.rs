@@ -215,8 +215,9 @@ impl Adverts {
                 let number = self.pages.take(advert::pages(view.catalog, timing.config.mtu));
                 let page = advert::page(view, timing.config.mtu, number);
                 advert.stages = view.stages_on(&page);
-                // Only arrivals are counted, so no other advert pays for this.
-                advert.skipped = if advert.is_arrival() { view.skipped_on(&page) } else { 0 };
+                // Only trucks that arrive are to be counted, so no other advert pays for this.
+                let is_passer = advert.is_arrival() && !view.catalog.is_issuers;
+                advert.skipped = if is_passer { view.skipped_on(&page) } else { 0 };
                 (advert.rejected, advert.inventory) = (view.rejected_on(&page), Some(page));
             }
             self.is_shown = false;
