@@ -13,6 +13,7 @@ import sys
 EMPTY = 'e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855'; INF = float('inf')
 REFUSALS = {'I6': 'I6 a delta bundle or a change of roots is refused', 'H10': 'H10 I5 a bundle over 100 MB is refused', 'K11': 'K11 a delegate signs only its classes', 'K12': 'K12 the proof of work has a limit',
             'K9': 'K9 a dry revoke changes nothing', 'R11': 'R11 a panel has no rollout', 'K4': 'K4 no root without the root key'}
+SILENCERS = ['outage', 'split', 'crossed', 'slow', 'ikill', 'ipause', 'ipower', 'ifull', 'ifast', 'islow', 'upgrade']  # the faults that can keep a standby from answering
 DRILLS = {  # the claim, its test, and a lie
     'floor': ('D6 T6 a floorless device waits, and recovers beside a gateway', lambda e: e['state'] == ['waiting', None] and not e['files'] and e['took'] and e['took'] < 90, dict(files=['ping'])),
     'dual': ('L4 [::] reaches an IPv4 peer', lambda e: e['ok'], dict(ok=False)),
@@ -122,7 +123,7 @@ def check(E):
         if e['rc'] > 0 and e['named']:
             claim('I7 I10 a refused rollback names revocations that it would undo', e['op'] == 'rollback' and (forked(e['c'], e['t1']) or all(v not in rel[e['c']] or v > e['target'] and rel[e['c']][v]['urgent'] or any(x['c'] == e['c'] for x in alone) for v in e['named'])) and not set(e['named']) <= set(e['undo']), e, e['err']); continue
         if e['rc'] > 0 and 'a revocation that is unknown here' in e['err']:
-            claim('I10 only a signer that may have missed a revocation is refused a rollback', e['urgent'] and not e['unheard'] and may_have_missed(e) and '--unheard' in e['err'], e, e['err']); continue
+            claim('I10 only a signer that may have missed a revocation is refused a rollback', e['urgent'] and not e['unheard'] and (may_have_missed(e) or 'is silent' in e['err'] and lately(SILENCERS, e['t0'] - 5, e['t1'])) and '--unheard' in e['err'], e, e['err']); continue
         if e['rc'] > 0:
             if 'names no roots' in e['err'] and e.get('bytes', 99) < 10: continue
             if e.get('step') and (any(f is not e and f['c'] == e['c'] and f['t0'] < e['t1'] and e['t0'] < f['t1'] for f in decides) or 'ahead of this' in e['err'] and skew(e['t1'], 1) > 120 or '--abandon' in e['err']): continue
