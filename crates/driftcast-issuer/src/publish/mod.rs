@@ -485,7 +485,7 @@ fn basis(
     lineage.urgent_issued = history.urgent_issued(&ledger.trusts(class), urgent, now).filter(|_| urgent != version);
     let overheard = overheard::marks(machine, ledger, class);
     lineage.replaces =
-        overheard::parents_without(ledger, class, &overheard, (version, urgent), now).or(lineage.replaces);
+        overheard::parents_without(machine, ledger, class, &overheard, (version, urgent), now).or(lineage.replaces);
     // Only the issuer overrules a revoked key by a routine release.
     let revoked_before = match is_urgent {
         _ if routine::is_delegates(&ledger.trust, key) => None,

@@ -15,13 +15,15 @@ pub(super) fn marks<'a>(machine: &Machine, ledger: &'a Ledger, class: &ClassName
     let history = ledger.state.history(class);
     let is_shared = machine.stores.remote.is_some() && ledger.trust.root().panel_of(class).is_none();
     let heads = if is_shared { history.heads() } else { Vec::new() };
-    heads.into_iter().rev().filter(|head| is_overheard(ledger, history, head)).collect()
+    heads.into_iter().rev().filter(|head| is_overheard(machine, ledger, history, head)).collect()
 }
 
 /// One of an earlier epoch does not count, since a new root and a publication are the remedy for a thief's. Nor does one
-/// whose defeat the operator has accepted.
-fn is_overheard(ledger: &Ledger, history: &History, mark: &Mark) -> bool {
-    history.marks[mark] == Source::Stranger
+/// whose defeat the operator has accepted. Without the store, a restored machine cannot tell another machine's release
+/// from one that it has forgotten.
+fn is_overheard(machine: &Machine, ledger: &Ledger, history: &History, mark: &Mark) -> bool {
+    let source = history.marks[mark];
+    (source == Source::Stranger || (source == Source::Forgotten && machine.stores.is_cut_off))
         && mark.rank.version.epoch() == ledger.trust.epoch()
         && !history.accepted.contains(&mark.id())
 }
@@ -29,6 +31,7 @@ fn is_overheard(ledger: &Ledger, history: &History, mark: &Mark) -> bool {
 /// The parents that leave a new decision in conflict with the `overheard` ones. `None` if there are none of those, or if
 /// it would lose, as it does to a fast clock's. It must replace them in that case, or it would never be sent.
 pub(super) fn parents_without(
+    machine: &Machine,
     ledger: &Ledger,
     class: &ClassName,
     overheard: &[&Mark],
@@ -37,7 +40,7 @@ pub(super) fn parents_without(
 ) -> Option<Vec<DecisionId>> {
     let (last, history) = (*overheard.last()?, ledger.state.history(class));
     let (mut readable, mut whole) = (history.clone(), history.clone());
-    readable.marks.retain(|mark, _| !is_overheard(ledger, history, mark));
+    readable.marks.retain(|mark, _| !is_overheard(machine, ledger, history, mark));
     // The bundle has no say in who wins, so any will do.
     let rank = Rank { version, decision: version, urgent, ..last.rank };
     let next = Mark { rank, issued, position: 0, lineage: readable.succession().0 };
