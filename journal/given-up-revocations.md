@@ -73,10 +73,61 @@ its bucket sign with the issuer's own key. It would also take from the issuer th
 ## What is left
 
 In an undelegated class, a second urgent release by a machine that still has not heard ends the alarm, and a truck that misses the first never raises it
-(`busy_colleague_buries_an_outage_revocation`). The issuer reports the conflict once the two sides meet. Three ways out were weighed, and none was built:
+(`busy_colleague_buries_an_outage_revocation`). The issuer reports the conflict once the two sides meet. Three ways out were weighed on paper:
 
 | Way | Why not |
 |---|---|
 | The device keeps the alarm along an unbroken chain of unaware releases | It helps only a truck that misses none. Nodes pass a revocation on only while the newest release overlooks it, so the issuer might never hear it, and no publication would end the alarm. |
 | A machine without its bucket signs a blind spot | It covers only that machine's releases, and each outage adds ten bytes to every later release of the epoch. |
-| The vector counts each machine of a bucket as a signer | It would be exact, at about six bytes a release for each machine that may sign alone. Releases would have to name their machine. This is the one to build. |
+| The vector counts each machine of a bucket as a signer | It would be exact, at about six bytes a release for each machine that may sign alone. Releases would have to name their machine, and every release of an ordinary fleet would grow. |
+
+A device cannot mend this alone. When B's second release reaches a truck that missed the first, its parent is above A's revocation and unknown to the truck.
+That is just how it looks when B did hear. A truck that waited for proof of knowledge would be disputed whenever it missed a release after a revocation.
+
+### Two prototypes
+
+Neither adds a byte until there is an outage or a silence, and neither waits for a roll call. Neither is kept.
+
+- **Spots.** An urgent release gets a blind spot if its machine is cut off, or if a standby has not answered the last call. It is `Sight::Unheard` with one more cause.
+- **Marks.** A revocation that is signed without the bucket carries a mark, and a release hands on the marks of all its parents. A later release of the epoch that lacks the mark,
+  and does not name the revocation, was signed without word of it. The mark was a blind spot one version wide. That holds no version, and 0.2.0 hands it on unawares.
+
+Each story ran once with the real program and a mock of S3. Unless the row says otherwise, A revokes alone, B revokes twice, and the truck takes A's release and B's last by parcel.
+
+| Story | Today | Spots | Marks |
+|---|---|---|---|
+| As in the script, where no daemon runs | silent loss | alarm | alarm |
+| B revokes three times, and the truck takes each | silent loss | alarm | alarm |
+| Both daemons run, and B revokes seconds after the cut | silent loss | **silent loss** | alarm |
+| Nine urgent releases came first, beside a standby without a daemon | silent loss | **silent loss** | alarm |
+| A is off the roll | silent loss | **silent loss** | alarm |
+| B runs 0.2.0 | silent loss | **silent loss** | alarm |
+| The other way round: the truck has B's revocation, and A revokes twice alone | silent loss | alarm | **silent loss** |
+| The machines meet, and B publishes both changes. One truck takes that, and another only the next release | healthy | healthy | healthy |
+| The same, but B runs 0.2.0 | healthy | healthy | **false alarm** on the second truck |
+| An outage without a conflict, and then two releases by 0.2.0 | healthy | healthy | healthy |
+| A never returns and is dismissed. B publishes both changes, and then once more. The truck sends nothing back | healthy | **false alarm** | **false alarm** |
+
+A device of 0.2.0 took the last release of the outage without a conflict under both.
+
+Spots would pass the script and leave the bug. They pass it only because its standby has no daemon, and so is always silent. A live standby that answered the last call looks present until the next,
+up to a minute later, and to ask again is to make a revocation wait. A class also keeps only its eight oldest spots, so a long silence uses them up until the next rotation, along with the room that a restore needs.
+
+Marks find the loss, because the machine that is cut off is the one that knows it. But 0.2.0 keeps only what is common to both sides when it joins them, which drops the mark. Its next release then looks
+like one by a machine that never heard. The second truck was still disputed after two urgent publications, which breaks the runbook's remedy in a fleet that is half upgraded.
+
+### The design to build
+
+The two halves cover opposite directions, so it takes both. This much is reasoned, and has not run.
+
+1. The first revocation of a class in an outage carries a mark, in a field of its own. `hidden_since_restore`, `follows_restores` and `Proposal::is_blind` read any blind spot as a restore, so it must not be one.
+2. An urgent release of a machine that is cut off carries the span since the last revocation that the machine had from the bucket. That is one span for the whole outage, in the same field.
+   Silence of a standby adds nothing.
+3. The catalog keeps the marks and merges them like the roll, so that a spare puts back what 0.2.0 drops. A release lists the newest few of its epoch. A missing mark proves nothing if the list is full of newer ones.
+4. A device draws no conclusion from a release of 0.2.0, which then hides the loss as it does today. So a release must show that its program hands marks on, even when it has none.
+   This is the open question: a flag would add to every statement, unless a field that is already there can say it.
+5. `issuer dismiss` makes the next urgent release say that it overrules the marks that it lacks, up to its own version. Otherwise a machine that is destroyed leaves an alarm that only a rotation ends.
+   The truck's report cannot be relied on, since a relay chooses what to pass on from a statement's head, which would not have the mark.
+6. `shows_no_word` in `given_up.rs` gains the test of the mark and the span. The rest of the device's rule stays.
+
+The rows of the table are its tests. The history explorer needs the check of a device's health that is described above, and should then find no loss between two machines of a bucket.
