@@ -80,3 +80,34 @@ In one record a device's daemon stopped in good order, and the load had sent it 
 Every failure exits with 1. Its hooks' keepers send only SIGSTOP and SIGKILL, and the load marks a daemon before it signals it. A signal to the group would have stopped the other 30 daemons.
 So a signal came from outside, to that process or one of its threads. That machine had 32,768 process ids and many other tests, so an id that someone had saved was soon another's.
 We could not show who sent it, since the log does not say.
+
+## Excuses that came with later fixes
+
+A second reader found three new excuses in `bench/checker` to be wider than their causes.
+
+| Excuse | It allowed | It now allows |
+|---|---|---|
+| A dispute on the newest version | any urgent publication but a sure forebear, and any at all if the shown version was unknown | one that had begun, was not surely refused, and may have been made apart from the shown one |
+| An urgent halt is refused for a silent machine | any such refusal after the first restore | one during a fault, or while more directories have been replaced than ids dismissed |
+| An urgent halt is refused for another cause | any cause, after the first restore or without the bucket | only the cause that holds. A restore counts until the class is published again, and a missed rotation until it is published under the latest root |
+
+Nine doctored records show them: five disputes, one of which names a true forebear, and one refusal for each of the four causes.
+
+Narrower rules would fault a right product:
+
+- **A dispute may name a later publication.** In one real run a device rightly named a revocation that began 2 s after the shown one had ended, on a machine without the bucket.
+  Even a sure successor may be named, if a rotation signed the older bundle again.
+- **It may name a failed one.** A command that is killed, or loses the bucket's reply, may have committed. Only a refusal rules that out.
+- **One dismissal does not end the silence.** While a slow writer has the turn, status goes by the last roll call, which a directory may have answered before it was replaced. So the checker counts ids.
+  A dismissal no longer counts once the bucket is restored to before it, although a spare usually remembers it.
+
+The three kept records of real runs have true disputes, and still pass. None has a halt, so the rules for halts rest on reading the issuer and on made-up records.
+
+### Still open
+
+The same reader found these, which are unchanged:
+
+- `Office.status` in `bench/checker` dismisses silent machines by their path, so it would also hide an id that the issuer had left on the roll by mistake.
+- `merge_tests::work_apart` accepts any `Unreviewed` refusal.
+- The history explorer accepts any `Undoes`, `NoVersion`, `NoCopy` or `Ambiguous` refusal of a rollback.
+- In `tests/record/check.py`, `made_up` excuses C4 for a class's whole run, M6 lets a delegated `dis` head go back within an epoch, and B3 skips faked clocks.

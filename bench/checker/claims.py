@@ -16,8 +16,10 @@ from .office import (
     MAY_LACK,
     MAY_UNDO,
     MISSED_EPOCH,
+    NO_BUCKET,
     NO_KEY,
     NO_STORE,
+    OTHER_SIGNER,
     OVERTAKEN,
     RESTORED,
     SET_BACK,
@@ -40,7 +42,6 @@ NEIGHBOUR_S = 30
 # Clocks that differ by more than this disagree.
 SKEW_S = 60
 ISSUERS = (ISSUER, STANDBY)
-REPLACEMENTS = ("rebuild", "restore", "restore_with_floor", "forgotten_revocation")
 RESTORES = ("restore", "restore_without_floor", "restore_with_floor")
 # After these faults a budget's file is older than its spending, or gone.
 LOSE_BUDGET = ("wipe", "wipe_all", *RESTORES)
@@ -288,11 +289,21 @@ def damage_is_withdrawn(history: History) -> Faults:
 
 
 def is_rightly_disputed(history: History, read: Event) -> bool:
-    """Whether the device has the newest version, and names an urgent publication of which that one may not have known."""
+    """Whether the device has the newest version, and names an urgent publication that may have been made apart from that one."""
     if read["state"] != "disputed" or read["newest"] != read["version"] or not read.get("missing_urgent"):
         return False
-    known = [one for publish in history.published_as(read) for one in [publish, *history.knowledge.forebears(publish)]]
-    return any(is_urgent(one) and one not in known for one in history.published_as(read | {"version": read["missing_urgent"]}))
+
+    def may_be_apart(shown: Event, urgent: Event) -> bool:
+        if urgent is shown or urgent in history.knowledge.forebears(shown):
+            return False
+        # A successor has the higher version, unless the older bundle was signed again, or new keys have had the last word.
+        is_rekeyed = any(urgent["t0"] < one["t1"] and one["t0"] < read["t1"] for one in history.doubts.key_changes)
+        return is_rekeyed or shown["version"] != read["version"] or shown not in history.knowledge.forebears(urgent)
+
+    # A command that was killed, or met a fault, may have committed. A device may hear of it before it returns.
+    named = history.published_as(read | {"version": read["missing_urgent"]})
+    made = (one for one in named if is_urgent(one) and one["t0"] < read["t1"] and not is_refused(one))
+    return any(may_be_apart(shown, urgent) for urgent in made for shown in history.published_as(read))
 
 
 def honest_version(history: History) -> Faults:
@@ -563,25 +574,23 @@ def publications_stand(history: History) -> Faults:
         repeated = [one for shown in named for one in repeats(shown)]
         forgotten = [one for one in repeated if history.doubts.has_had_mishap(publish, since=one["t1"])]
         is_doubted = MAY_LACK in publish["error"] and not is_urgent(publish)
+        is_halted = MAY_UNDO in publish["error"] and is_unvouched_halt(publish)
         causes = {
             OVERTAKEN: overlaps
             or any(not history.knowledge.are_in_order(one, publish) or is_undated(one, publish) for one in apart),
             UNREVIEWED: ((bool(repeated) or any(map(is_unsent_repeat, named))) and history.doubts.must_refuse(publish))
             or (not is_urgent(publish) and any(is_unreviewed(one, publish) for one in apart + forgotten)),
-            RESTORED: is_doubted and history.doubts.may_be_restored(publish),
+            RESTORED: (is_doubted or is_halted) and history.doubts.may_be_restored(publish),
             SET_BACK: is_doubted and history.doubts.may_be_set_back(publish),
             MISSED_EPOCH: is_doubted and history.doubts.may_have_missed_epoch(publish),
             UNDECIDED: is_doubted and history.doubts.may_be_undecided(publish),
-            MAY_UNDO: is_unvouched_halt(publish)
-            and ("--without-store" in publish["flags"] or history.doubts.has_had_mishap(publish)),
-            # A machine that was rebuilt or restored stays silent under its old id, until that is dismissed.
-            SILENT: is_unvouched_halt(publish)
-            and history.knowledge.has_bucket
-            and (bool(during) or any(history.suffered(node, REPLACEMENTS, 0, publish["t1"]) for node in ISSUERS)),
+            NO_BUCKET: is_halted and "--without-store" in publish["flags"],
+            SILENT: is_halted and history.knowledge.has_bucket and (bool(during) or history.doubts.may_await_former_self(publish)),
+            OTHER_SIGNER: is_halted and history.doubts.may_have_missed_rotation(publish),
             IN_DOUBT: "begun_by" in publish,
             NO_STORE: BUCKET in history.knowledge.places(publish)
             and any(one["t0"] - CLOCK_STEP_S < publish["t1"] and publish["t0"] < one["t1"] for one in outages),
-            NO_KEY: history.knowledge.has_bucket and any(re.search("rotat|revoke", fault["name"]) for fault in during),
+            NO_KEY: history.knowledge.has_bucket and any(fault in history.doubts.key_changes for fault in during),
         }
         is_told_why = any(holds and words in publish["error"] for words, holds in causes.items()) or history.orders.may_be_misfit(publish)
         own = [one["name"] for one in during if one["node"] == publish["node"]]

@@ -10,10 +10,14 @@ from .clock import DAY_S
 from .office import (
     DRILLED,
     MAY_LACK,
+    MAY_UNDO,
     MISSED_EPOCH,
+    NO_BUCKET,
+    OTHER_SIGNER,
     OVERTAKEN,
     RESTORED,
     SET_BACK,
+    SILENT,
     UNDECIDED,
     UNREVIEWED,
 )
@@ -106,6 +110,19 @@ def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     yield claims.honest_version, "state", [status | {"newest": status["version"] + 1}]
     for missing in (None, status["version"]):
         yield claims.honest_version, "state", [status | {"state": "disputed", "missing_urgent": missing}]
+    one, two = ({"sha": sha, "version": top + step} for step, sha in enumerate((NOBODYS, SOMEBODYS)))
+    made = [release | one, release | two, at(1, urgent | one)]
+    second, amnesia = at(3, urgent | two), [at(2, damage | {"node": node, "cls": None}) for node in (urgent["node"], BUCKET)]
+    # The dispute names a forebear, a successor, one that has not begun and one that was refused. The last is of an unknown version.
+    for shown, named, story in (
+        (two, one, [second]),
+        (one, two, [second]),
+        (one, two, [*amnesia, at(5, second)]),
+        (one, two, [*amnesia, second | {"code": 1, "version": None, "error": OVERTAKEN}]),
+        (two | {"version": top + 2}, one, []),
+    ):
+        dispute = status | shown | {"state": "disputed", "newest": shown["version"], "missing_urgent": named["version"]}
+        yield claims.honest_version, "state", [*made, *story, at(4, dispute)]
     yield (claims.honest_age, "since issue", [status | {"age_s": status["t0"] - release["issued"] - 0.1}])
     yield claims.honest_age, "no age", [status | {"age_s": None, "node": "new-c"}]
     lost = {"kind": "clock-lost", "node": "new-c"}
@@ -176,6 +193,13 @@ def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     for cause in (RESTORED, SET_BACK, f"{MISSED_EPOCH} 1 ended", UNDECIDED):
         yield (claims.publications_stand, "refused", [*reviews, at(5, refused | {"error": f"{cause}, {MAY_LACK}"})])
     no_floor = at(1, {"kind": "floor-replaced", "node": accepted["node"]})
+    # A halt is refused after a restore, although every former id is dismissed and the class has been published under the last root.
+    restore = [at(0, no_floor), at(0, no_floor | {"kind": "data-replaced"}), at(0, upgrade | {"name": "restore_with_floor"})]
+    ids = [str(number) for number in range(len(history.doubts.replacements) + 1)]
+    recovery = [*restore, at(1, no_floor | {"kind": "dismissed", "ids": ids}), *reviews, at(5, review | {"version": 90 << 40})]
+    for cause in (NO_BUCKET, SILENT, RESTORED, OTHER_SIGNER):
+        halted = {"verb": "rollback", "offers": None, "flags": ["--urgent"], "error": f"{cause}, {MAY_LACK}. An urgent {MAY_UNDO}"}
+        yield claims.publications_stand, "refused", [*recovery, at(6, refused | halted)]
     # The refusal names what `revoke` signed, which the issuer either cannot have forgotten or has reviewed.
     original = at(0, accepted | {"flags": [], "sha": "2" * 64})
     repeat = [at(0, first), original, release | {"version": 90 << 40, "sha": original["sha"]}]

@@ -1,4 +1,4 @@
-"""When the issuer may refuse a routine publication for what it could have forgotten, and when it must."""
+"""When the issuer may refuse a routine publication or an urgent halt for what it could have forgotten, and when it must."""
 
 import math
 import re
@@ -12,8 +12,12 @@ class Doubts:
     def __init__(self, of: defaultdict[str, list[Event]], has_bucket: bool) -> None:
         self.has_bucket, self.publishes, self.revocations = (has_bucket, of["publish"], of["keys-revoked"])
         self.floors = [one for one in of["floor-replaced"] if one["node"] in (ISSUER, STANDBY)]
+        self.bucket_restores = [one for one in of["forgot"] if one["node"] == BUCKET]
         # A sound floor makes up for any damage to the data, so that is no cause.
-        self.mishaps = self.floors + [one for one in of["forgot"] if one["node"] == BUCKET]
+        self.mishaps = self.floors + self.bucket_restores
+        self.replacements = [one for one in of["data-replaced"] if one["node"] in (ISSUER, STANDBY)]
+        self.dismissals = of["dismissed"]
+        self.key_changes = [one for one in of["fault"] if re.search("rotat|revoke", one["name"])]
         self.data_losses = of["data-changed"]
         self.stored = [one for one in self.publishes if one["code"] == 0 and "--without-store" not in one["flags"]]
 
@@ -48,6 +52,22 @@ class Doubts:
         latest = max((one["version"] >> 40 for one in self.since_mishaps(publish)), default=0)
         named = re.findall(r"how epoch (\d+) ended", publish["error"])
         return self.has_had_mishap(publish) and any(latest <= int(epoch) for epoch in named)
+
+    def may_have_missed_rotation(self, publish: Event) -> bool:
+        """Whether there was a mishap, and the class has not been published since under the latest root."""
+        latest = max((one["version"] >> 40 for one in self.since_mishaps(publish)), default=1)
+        return self.has_had_mishap(publish) and latest < 1 + sum(one["t0"] < publish["t1"] for one in self.key_changes)
+
+    def may_await_former_self(self, publish: Event) -> bool:
+        """Each directory that is replaced leaves one silent id on the bucket's roll, until that is dismissed."""
+
+        def stands(dismissal: Event) -> bool:
+            restores = (one for one in self.bucket_restores if one["t0"] < publish["t1"])
+            is_undone = any(one["since"] < dismissal["t1"] and dismissal["t0"] < one["t1"] for one in restores)
+            return dismissal["t1"] < publish["t0"] and not is_undone
+
+        gone = {former for one in filter(stands, self.dismissals) for former in one["ids"]}
+        return len(gone) < sum(one["t0"] < publish["t1"] for one in self.replacements)
 
     def may_be_undecided(self, publish: Event) -> bool:
         """Whether keys were revoked beside another machine, and the class has not been published since."""

@@ -85,6 +85,7 @@ class OfficeFaults(Faults):
             self.machine.rebuild()
             self.damaged(began)
             self.machine.note_loss("data-changed", began)
+            self.machine.record.add("data-replaced", began, node=self.machine.name)
             # A machine that joins a bucket is a new one, and has forgotten nothing.
             if not self.machine.gate:
                 self.machine.record.add("floor-replaced", began, node=self.machine.name)

@@ -170,6 +170,7 @@ class Faults:
             self.damaged(began)
             if self.machine.data in lost:
                 self.machine.note_loss("data-changed", began)
+                self.machine.record.add("data-replaced", began, node=self.machine.name)
             if self.machine.floor in lost:
                 self.machine.record.add("floor-replaced", began, node=self.machine.name)
             replaced = time.time()

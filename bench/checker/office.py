@@ -24,6 +24,8 @@ UNREVIEWED, MAY_LACK = ("could undo the urgent version", "so the fleet may have 
 RESTORED, MISSED_EPOCH, UNDECIDED = ("rebuilt, restored or copied", "has no record of how epoch", "keys were revoked since")
 SET_BACK = "lost its latest releases"
 MAY_UNDO = "rollback or halt would undo it"
+# The causes of that one, beside RESTORED.
+NO_BUCKET, OTHER_SIGNER = ("this machine is without the bucket", "another signer may have published it")
 SILENT = "another machine of the bucket is silent"
 
 
@@ -211,7 +213,9 @@ class Office(Machine):
         status: dict[str, Any] = json.loads(done.stdout)
         # To a bucket, a directory that was rebuilt or restored is a new machine, and the manual says to dismiss the old one.
         former = [one["id"] for one in status.get("silent_machines", []) if one["name"].endswith(f":{self.data.resolve()}")]
+        began = time.time()
         if former and all(self.run("issuer", "dismiss", self.data, one).returncode == 0 for one in former):
+            self.record.add("dismissed", began, node=self.name, ids=former)
             return self.status()
         return status | {"code": done.returncode, "said": done.stderr[-1000:]}
 
