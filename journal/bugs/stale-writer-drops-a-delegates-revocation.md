@@ -19,3 +19,5 @@ Script: `stale_writer_drops_a_delegates_revocation`.
   - `slow_clocked_writer_takes_the_head_back`. Every writer judged "the future" by its own clock. We had written that down as a cost, when it was the bug itself on a gateway with an unset clock.
   - `damaged_head_is_rewritten_from_a_stale_writer`, which 0.2.0 has too. A head that was cut short counted as no head, so a stale writer wrote its own beside an intact revocation.
     A writer without a head now verifies every statement that the mirror lists, and merges those. We had looked at each way to lose a statement, and at none to lose the head.
+  - `flipped_bit_takes_the_head_back`, found by a second tester. An entry with a damaged version was rightly dropped, but its statement was not read under its true name.
+    Any lost entry now makes the writer merge every statement that the mirror lists.

@@ -57,10 +57,11 @@ impl Stored {
                 Err(error) => stored.unread.push(Unread { entry: *entry, cause: format!("{error:#}") }),
             }
         }
-        Ok(stored)
+        // The damage may be in the entry, and its statement whole.
+        if stored.lost.is_empty() { Ok(stored) } else { stored.salvage(site, verified, files) }
     }
 
-    /// Takes the statements that the mirror has in place of a head that is missing or damaged. Each was named by some head.
+    /// Takes all the statements that the mirror has, since its head is missing or may be damaged. Each was named by some head.
     fn salvage(
         mut self,
         site: &mut dyn Site,

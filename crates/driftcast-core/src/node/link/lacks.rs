@@ -53,12 +53,15 @@ impl Node {
         self.state.catalog.classes.get(&class).is_some_and(|class| class.newest_version() >= version)
     }
 
-    /// The urgent and the routine bytes that each class's newest release still needs, whether the device takes or relays it.
+    /// The urgent and the routine bytes that each class still needs, for its newest release or a revocation before that,
+    /// whether the device takes or relays it.
     pub fn needs(&mut self) -> BTreeMap<ClassName, [u64; 2]> {
         let (view, mut needs) = (self.state.for_links().0, BTreeMap::new());
-        for (wanted, partial) in needy(view).filter(|(it, _)| it.instead_of.is_none()) {
-            let mut newest = view.catalog.classes.values().filter_map(|class| class.newest.as_ref());
-            if let Some(release) = newest.find(|it| it.payloads().any(|spec| spec.id == wanted.id)) {
+        for (wanted, partial) in needy(view).filter(|(it, _)| it.urgent || it.instead_of.is_none()) {
+            let mut releases = view.catalog.classes.values().flat_map(|class| {
+                class.releases().filter(move |it| wanted.urgent || class.newest.as_ref() == Some(*it))
+            });
+            if let Some(release) = releases.find(|it| it.payloads().any(|spec| spec.id == wanted.id)) {
                 needs.entry(release.class.clone()).or_insert([0; 2])[usize::from(!wanted.urgent)] +=
                     partial.needed_bytes();
             }
