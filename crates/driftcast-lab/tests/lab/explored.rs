@@ -208,6 +208,21 @@ fn an_overdue_probe_goes_although_liars_keep_the_windows_shut() {
 }
 
 #[test]
+fn made_up_equals_do_not_take_the_only_sources_share_of_answers() {
+    assert_delivered(|seed| {
+        let rig = slow_fleet(seed, 4, 4_000, 256).hostile("t2", Behaviour::Silencer, Some(50));
+        let mut rig = rig.hostile("t3", Behaviour::Echo, Some(50));
+        rig.spec.links.get_mut("v2v").unwrap().loss = 0.01;
+        for class in 0..25 {
+            let bytes = rig.noise(100);
+            rig.publish_bytes(&format!("c{class}"), bytes, true);
+        }
+        rig.meet("issuer t0..t3", 600.0);
+        rig
+    });
+}
+
+#[test]
 fn retries_leave_a_spent_budget_enough_for_the_revocation() {
     // A radio with a long round trip, twice, and then a wire with contacts of a few seconds.
     passes_hold(&[12_000_112, 12_000_328, 12_000_568]);
