@@ -37,6 +37,10 @@ impl Lane {
         let counter = lowest.counter().saturating_sub(offset).next_multiple_of(period) + offset;
         (counter <= Version::MAX_COUNTER).then(|| Version::new(lowest.epoch(), counter))
     }
+
+    pub fn has(self, version: Version) -> bool {
+        self.from(version) == Some(version)
+    }
 }
 
 /// Tells one machine from the others.

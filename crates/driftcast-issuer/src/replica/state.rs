@@ -231,6 +231,9 @@ impl State {
                     other.unchecked.extend(logs.note_apart(&name, &mut known.history, &class.history));
                 }
                 strays::note_hidden(known, &class, || Trust::from_roots(statements(&merged.roots)).ok());
+                if stores.remote.is_some() {
+                    known.history.note_unread(&class.history);
+                }
                 known.merge(class);
             }
         }
