@@ -5,7 +5,7 @@ use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use driftcast_format::statement::StatementError;
+use driftcast_format::statement::{Program, StatementError};
 use driftcast_format::{ClassName, MAX_BUNDLE_BYTES, MAX_CLASSES, MIN_MTU, Version};
 use driftcast_store::StoreError;
 
@@ -104,6 +104,11 @@ pub enum IssuerError {
          an epoch after {0}, and pass --unheard"
     )]
     Unheard(u32),
+    #[error(
+        "{feature} needs Driftcast {needs} on every device and issuer machine. Once they all have it, run `driftcast \
+         issuer rotate ISSUER --oldest-program {needs}`"
+    )]
+    NeedsNewerFleet { feature: &'static str, needs: Program },
     #[error(
         "{} says that this key has signed a root for epoch {epoch} already, and a second one would split the fleet. Let \
          `driftcast issuer run` hear a device that has it, or put a newer trust.json in the issuer's directory. If that \

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use driftcast_format::statement::{PublicKey, ReleaseKey, RootBody, TrustFile};
+use driftcast_format::statement::{Program, PublicKey, ReleaseKey, RootBody, TrustFile};
 use driftcast_format::{MIN_MTU, Timestamp};
 use driftcast_store::disk::if_present;
 use driftcast_store::{Access, Disk};
@@ -31,6 +31,8 @@ pub struct Setup {
     pub mtu: usize,
     /// The proof of work on each statement.
     pub stamp_bits: u8,
+    /// The oldest program that any device or issuer machine of the fleet runs.
+    pub oldest_program: Program,
     /// How many root keys to make in the issuer's directory.
     pub new_root_keys: u8,
     /// Root keys that are held elsewhere.
@@ -46,7 +48,16 @@ pub struct Setup {
 impl Default for Setup {
     fn default() -> Self {
         let (root_keys, custody) = (Vec::new(), Custody::Plain);
-        Self { mtu: MIN_MTU, stamp_bits: 23, new_root_keys: 1, root_keys, threshold: 1, custody, store: None }
+        Self {
+            mtu: MIN_MTU,
+            stamp_bits: 23,
+            oldest_program: Program::NEWEST,
+            new_root_keys: 1,
+            root_keys,
+            threshold: 1,
+            custody,
+            store: None,
+        }
     }
 }
 
@@ -102,6 +113,7 @@ pub(crate) fn init(
         release_keys: vec![ReleaseKey::new(release.public(), Vec::new())],
         heartbeat_key: heartbeat.public(),
         stamp_bits: setup.stamp_bits,
+        oldest_program: setup.oldest_program,
     };
     let mut proposal = Proposal::new(None, body, setup.mtu)?;
     proposal.sign(&roots)?;

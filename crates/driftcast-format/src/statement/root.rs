@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::envelope::FORMAT;
 use super::fields::Fields;
 use super::{
-    FleetId, Holder, Kind, Panel, PublicKey, ReleaseKey, SecretKey, Signer, Statement, StatementError, Trust,
+    FleetId, Holder, Kind, Panel, Program, PublicKey, ReleaseKey, SecretKey, Signer, Statement, StatementError, Trust,
     Unstamped, key, require,
 };
 use crate::{ClassName, MAX_CLASSES, Timestamp, encoding, hash};
@@ -16,8 +16,9 @@ use crate::{ClassName, MAX_CLASSES, Timestamp, encoding, hash};
 /// The highest difficulty of a stamp. Above it, no 32-bit nonce may give one.
 pub const MAX_STAMP_BITS: u8 = 27;
 const MAX_KEYS: usize = 16;
-/// The id of a root's only field. It is optional, since a device that skips it still accepts the same releases.
+/// The ids of a root's fields. They are optional, since a device that skips them still accepts the same releases.
 const HOLDERS: u32 = 0;
+const OLDEST_PROGRAM: u32 = 2;
 
 /// The terms of one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +37,9 @@ pub struct RootBody {
     pub heartbeat_key: PublicKey,
     /// The difficulty of stamps on this epoch's releases and heartbeats, and on the next root.
     pub stamp_bits: u8,
+    /// The oldest program in the fleet. Senders use no form that would harm it. It travels in a field.
+    #[serde(skip)]
+    pub oldest_program: Program,
 }
 
 impl RootBody {
@@ -70,6 +74,7 @@ impl RootBody {
         let holders: Vec<_> = stated.map(|(place, listed)| (place, &listed.holder)).collect();
         let (mut bytes, mut fields) = (Vec::new(), Fields::default());
         fields.put(HOLDERS, Some(holders).filter(|holders| !holders.is_empty()));
+        fields.put(OLDEST_PROGRAM, Some(self.oldest_program).filter(|it| *it != Program::default()));
         fields.write(&mut bytes);
         bytes
     }
@@ -108,6 +113,7 @@ impl RootDraft {
         for (place, holder) in fields.take::<Vec<(u8, Holder)>>(HOLDERS)?.unwrap_or_default() {
             self.body.release_keys.get_mut(usize::from(place)).ok_or(StatementError::Malformed)?.holder = holder;
         }
+        self.body.oldest_program = fields.take(OLDEST_PROGRAM)?.unwrap_or_default();
         fields.refuse_critical()?;
         Ok(Self { fields: tail.to_vec(), ..self })
     }

@@ -1,7 +1,7 @@
 //! What the operator asks of a new root.
 
 use driftcast_format::ClassName;
-use driftcast_format::statement::{PublicKey, ReleaseKey};
+use driftcast_format::statement::{Program, PublicKey, ReleaseKey};
 
 use super::epoch_note::EpochNote;
 use super::revocation::Revocation;
@@ -32,6 +32,8 @@ pub struct Change {
     pub threshold: Option<u8>,
     /// The proof of work from now on.
     pub stamp_bits: Option<u8>,
+    /// The oldest program in the fleet from now on.
+    pub oldest_program: Option<Program>,
     /// How the new online keys are protected. By default it is as for those that they replace.
     pub custody: Option<Custody>,
 }

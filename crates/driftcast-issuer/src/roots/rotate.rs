@@ -332,5 +332,6 @@ fn next_root(
         release_keys,
         heartbeat_key,
         stamp_bits: change.stamp_bits.unwrap_or(old.stamp_bits),
+        oldest_program: change.oldest_program.unwrap_or(old.oldest_program),
     })
 }

@@ -31,6 +31,7 @@ pub fn next_root(old: Option<&Trust>, key: &SigningKey) -> Trust {
         release_keys: vec![ReleaseKey::new(key.into(), vec![])],
         heartbeat_key: key.into(),
         stamp_bits: 0,
+        oldest_program: Default::default(),
     });
     draft.endorse(old, key).unwrap();
     let root = Unstamped::root(&draft, old, key, MTU).unwrap().stamp(0);

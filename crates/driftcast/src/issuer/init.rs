@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use clap::Args;
 use driftcast_core::MIN_MTU;
-use driftcast_core::statement::PublicKey;
+use driftcast_core::statement::{Program, PublicKey};
 use driftcast_issuer::{Issuer, IssuerError, Joining, Paths, Proposal, Setup, keys, store};
 use driftcast_store::RealDisk;
 
@@ -55,6 +55,10 @@ pub struct InitArgs {
     #[arg(long, value_name = "BITS", default_value_t = Setup::default().stamp_bits)]
     stamp_bits: u8,
 
+    /// The oldest Driftcast that any device of the fleet will run; features that it cannot read are refused
+    #[arg(long, value_name = "VERSION", default_value_t = Setup::default().oldest_program)]
+    oldest_program: Program,
+
     /// The public key of a root holder, from `issuer keygen`; may be repeated
     #[arg(long, value_name = "PUBLIC_KEY", value_parser = public_key)]
     root_key: Vec<PublicKey>,
@@ -77,6 +81,7 @@ impl InitArgs {
         let setup = Setup {
             mtu: self.place.mtu,
             stamp_bits: self.stamp_bits,
+            oldest_program: self.oldest_program,
             new_root_keys: self.new_root_keys.unwrap_or(self.root_key.is_empty().into()),
             root_keys: self.root_key,
             threshold: self.threshold,

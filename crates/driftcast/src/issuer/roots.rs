@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, bail, ensure};
 use clap::Args;
 use driftcast_core::ClassName;
-use driftcast_core::statement::{PublicKey, ReleaseKey, RootBody};
+use driftcast_core::statement::{Program, PublicKey, ReleaseKey, RootBody};
 use driftcast_issuer::approval::lock_file;
 use driftcast_issuer::{
     Candidate, Change, DecisionName, EpochNote, Fate, Issuer, IssuerError, Proposal, Revocation, Rotation, keys,
@@ -58,6 +58,10 @@ pub struct RotateArgs {
     #[arg(long, value_name = "BITS")]
     new_stamp_bits: Option<u8>,
 
+    /// State the oldest Driftcast that any device or issuer machine runs, which allows the features that it can read
+    #[arg(long, value_name = "VERSION")]
+    oldest_program: Option<Program>,
+
     /// Go on although this issuer was restored, and no root key's note shows the last epoch; no device may show a later one
     #[arg(long)]
     unheard: bool,
@@ -101,6 +105,7 @@ impl RotateArgs {
             add_root_keys: self.add_root_key.clone(),
             threshold: self.new_threshold,
             stamp_bits: self.new_stamp_bits,
+            oldest_program: self.oldest_program,
         };
         let is_unprotected = change.custody.is_none() && !issuer.has_online_key(&change)?;
         let proposal = issuer.propose(&change, &keys, now(), &mut entropy)?;

@@ -355,10 +355,11 @@ fn describe_class(report: &ClassReport) -> String {
 }
 
 pub(super) fn describe_root(root: &RootBody) -> String {
-    let RootBody { epoch, threshold, stamp_bits, .. } = root;
+    let RootBody { epoch, threshold, stamp_bits, oldest_program, .. } = root;
     let (issued, holders) = (date(root.issued.unix_ms()), root.root_keys.len());
     let mut lines = vec![format!(
-        "epoch {epoch} of {issued}: {threshold} of {holders} root keys must sign; stamps of {stamp_bits} bits"
+        "epoch {epoch} of {issued}: {threshold} of {holders} root keys must sign; stamps of {stamp_bits} bits; \
+         oldest program {oldest_program}"
     )];
     lines.extend(root.root_keys.iter().map(|key| format!("  root       {}", hex::encode(key.0))));
     lines.extend(root.release_keys.iter().map(|listed| {

@@ -49,6 +49,7 @@ fn the_runbooks_commands_work() {
         runbook("Undo a bad release"),
         "driftcast issuer get issuer revocations policy.txt".into(),
         keys("Rotate the keys"),
+        keys("Allow newer features"),
         runbook("The issuer's key was stolen"),
         keys("Several root holders"),
         keys("Delegate a class"),
@@ -62,7 +63,7 @@ fn the_runbooks_commands_work() {
         serde_json::from_str(&succeeds(driftcast().args(["issuer", "status", "--json"]).arg(dir.path().join(name))))
             .unwrap()
     };
-    assert_eq!((&status("issuer")["epoch"], &status("guarded")["epoch"]), (&6.into(), &2.into()));
+    assert_eq!((&status("issuer")["epoch"], &status("guarded")["epoch"]), (&7.into(), &2.into()));
     assert_eq!(status("issuer")["classes"][0]["vouched"], true);
 }
 
@@ -131,6 +132,17 @@ fn root_is_refused_another_users_issuer() {
     fails(fleet.issuer("export").arg(fleet.path("parcel")), "belongs to user 12345");
     std::os::unix::fs::chown(fleet.path("issuer"), Some(0), None).unwrap();
     assert_eq!(log(&fleet).len(), 1);
+}
+
+#[test]
+fn the_oldest_program_changes_only_when_the_operator_says_so() {
+    assert!(succeeds(&mut Fleet::new().issuer("status")).contains("oldest program 0.3"));
+    let fleet = Fleet::with(&["--stamp-bits", "8", "--oldest-program", "0.2.0"]);
+    assert!(succeeds(&mut fleet.issuer("rotate")).contains("oldest program 0.2"));
+    fails(fleet.issuer("rotate").args(["--oldest-program", "9.9"]), "a version of Driftcast from 0.2 to 0.3");
+    succeeds(fleet.issuer("rotate").args(["--oldest-program", "0.3"]));
+    succeeds(&mut fleet.issuer("rotate"));
+    assert!(succeeds(&mut fleet.issuer("status")).contains("oldest program 0.3"));
 }
 
 #[test]

@@ -51,6 +51,7 @@ impl Signer {
             release_keys: vec![ReleaseKey::new(public, vec![])],
             heartbeat_key: public,
             stamp_bits,
+            oldest_program: Default::default(),
         });
         draft.endorse(None, &key).unwrap();
         let trust = Trust::genesis(stamped(Unstamped::root(&draft, None, &key, mtu).unwrap(), stamp_bits)).unwrap();
