@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::hash;
 
+/// What follows a list's name in the name of its second class. No other class has a plus sign, so none can be taken for it.
+const URGENT_PART: &str = "+urgent";
+
 /// The name of a class of bundles. It is always safe as a file name, a URL path segment and a metric label.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
@@ -32,6 +35,16 @@ impl ClassName {
     pub fn id(&self) -> ClassId {
         ClassId::of(self.as_str())
     }
+
+    /// The class that carries the urgent changes of a list with this name. It is `None` if no list can have the name.
+    pub fn urgent_part(&self) -> Option<Self> {
+        format!("{self}{URGENT_PART}").parse().ok()
+    }
+
+    /// The list whose urgent changes this class carries, if it is such a class.
+    pub fn list_of(&self) -> Option<Self> {
+        self.0.strip_suffix(URGENT_PART).map(|list| Self(list.into()))
+    }
 }
 
 impl FromStr for ClassName {
@@ -39,7 +52,8 @@ impl FromStr for ClassName {
 
     fn from_str(name: &str) -> Result<Self, BadClassName> {
         let starts_well = name.bytes().next().is_some_and(|first| first.is_ascii_alphanumeric());
-        let safe = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte));
+        let stem = name.strip_suffix(URGENT_PART).unwrap_or(name);
+        let safe = stem.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte));
         if starts_well && safe && name.len() <= 32 { Ok(Self(name.into())) } else { Err(BadClassName(name.into())) }
     }
 }

@@ -13,7 +13,7 @@ use super::fixes::{self, Fixes};
 use super::literals::CONTEXT_BYTES;
 use super::matcher::Edit;
 use super::script::{self, Modelled, runs};
-use super::{FORM_BULK_SCRIPT, FORM_FIXES, FORM_SCRIPT};
+use super::{FORM_APPEND, FORM_BULK_SCRIPT, FORM_FIXES, FORM_SCRIPT};
 use driftcast_base::{Blob, MAX_BUNDLE_BYTES, ReadAt};
 
 /// What a chain keeps for each edit.
@@ -73,6 +73,12 @@ impl Chain {
                 Some(())
             }
             [FORM_SCRIPT, body @ ..] => self.push_modelled(Modelled::decode(old_len, body, max_len).ok()?),
+            [FORM_APPEND, records @ ..] => {
+                let end = Edit { at: old_len + records.len(), from: 0, len: 0 };
+                let edits = vec![Edit { at: 0, from: 0, len: old_len }, end];
+                self.scripts.push(Script::new(edits, records.to_vec(), Fixes::default()));
+                Some(())
+            }
             _ => None,
         }
     }

@@ -20,6 +20,7 @@ mod coder;
 mod differ;
 mod expanding;
 mod fixes;
+pub mod list;
 mod literals;
 pub mod log;
 mod matcher;
@@ -40,6 +41,7 @@ pub use chain::apply_lazily;
 use driftcast_base::Blob;
 #[doc(hidden)]
 pub use expanding::expand_lazily;
+pub use list::lines::diff as diff_lines;
 pub use needs::{Base, HEAD_BYTES, Needs};
 pub use stream::decompress_reader;
 #[doc(hidden)]
@@ -59,6 +61,9 @@ const FORM_JOINED: u8 = 6;
 const FORM_FIXES: u8 = 7;
 const FORM_PREFIXED: u8 = 8;
 const FORM_WRAPPED: u8 = 9;
+const FORM_APPEND: u8 = 10;
+const FORM_FOLD: u8 = 11;
+const FORM_LINES: u8 = 12;
 
 /// Why a patch or a compressed bundle could not be expanded.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -118,11 +123,13 @@ pub fn apply_all(old: Bytes, patches: &[&[u8]], max_len: usize) -> Result<Bytes,
 /// As [`apply_all`], with a choice of tables.
 #[doc(hidden)]
 pub fn apply_all_with(old: Bytes, patches: &[&[u8]], max_len: usize, tables: Tables) -> Result<Bytes, PatchError> {
-    let mut runs = patches.chunk_by(|a, b| is_wrapped(a) && is_wrapped(b)).peekable();
+    let is_run = |a: &&[u8], b: &&[u8]| (is_wrapped(a) && is_wrapped(b)) || (list::is_step(a) && list::is_step(b));
+    let mut runs = patches.chunk_by(is_run).peekable();
     let mut bundle = old;
     while let Some(run) = runs.next() {
         let limit = if runs.peek().is_some() { driftcast_base::MAX_BUNDLE_BYTES as usize } else { max_len };
         bundle = Bytes::from(match run {
+            [patch, ..] if list::is_step(patch) => list::step::apply(bundle, run, limit)?,
             [patch] if !is_wrapped(patch) => apply_plain(&bundle, patch, limit)?,
             _ => wrap::apply(&bundle, run, limit, tables)?,
         });
@@ -136,6 +143,8 @@ fn apply_plain(old: &[u8], patch: &[u8], max_len: usize) -> Result<Vec<u8>, Patc
         [FORM_BULK_SCRIPT, body @ ..] => script::apply_bulk(old, body, max_len),
         [FORM_FIXES, body @ ..] => fixes::apply(old, body, max_len),
         [FORM_PREFIXED, frame @ ..] => prefixed::apply(old, frame, max_len),
+        [FORM_APPEND | FORM_FOLD, ..] => list::step::apply(Bytes::copy_from_slice(old), &[patch], max_len),
+        [FORM_LINES, records @ ..] => list::lines::apply(old, records, max_len),
         _ => whole::decompress(patch, max_len),
     }
 }

@@ -1,7 +1,8 @@
 //! The memory that a run of patches takes, found without expanding anything.
 
+use super::{FORM_APPEND, FORM_FOLD, FORM_LINES};
 use super::{FORM_BULK_SCRIPT, FORM_FIXES, FORM_PREFIXED, FORM_SCRIPT, FORM_STORED, FORM_WRAPPED};
-use super::{PatchError, Tables, chain, codec, fixes, script, stream, whole, wrap};
+use super::{PatchError, Tables, chain, codec, fixes, list, script, stream, whole, wrap};
 use driftcast_base::MAX_BUNDLE_BYTES;
 use driftcast_base::memory::STEP_BYTES;
 
@@ -75,6 +76,18 @@ impl Cost {
             [FORM_WRAPPED, body @ ..] => {
                 wrap::memory(body, tables).map(|work_bytes| Self { work_bytes, ..Self::default() })
             }
+            [FORM_APPEND, records @ ..] => Ok(script(script::Size {
+                len: old_len.saturating_add(records.len()),
+                edits: 2,
+                literals: records.len(),
+                work_bytes: 0,
+            })),
+            [FORM_FOLD, ..] => {
+                let work_bytes = list::memory_to_apply(&[patch], old_len as u64) as usize;
+                Ok(Self { work_bytes: work_bytes.saturating_add(2 * old_len + patch.len()), ..Self::default() })
+            }
+            [FORM_LINES, records @ ..] => list::lines::sizes(records)
+                .map(|(added_bytes, work_bytes)| whole((old_len.saturating_add(added_bytes), work_bytes))),
             _ => whole::sizes(patch).map(whole),
         }
     }
@@ -125,6 +138,8 @@ impl Needs {
         let total = |bytes: usize| bytes.saturating_add(log_bytes) as u64;
         let streamed_bytes = reader_bytes.zip(chain_bytes(step_bytes));
         let streamed_bytes = streamed_bytes.map(|(reader, chain)| total(chain.max(reader + step_bytes)));
+        let is_list = reader_bytes == Some(0) && !patches.is_empty() && patches.iter().all(|it| list::is_step(it));
+        let streamed_bytes = is_list.then(|| list::memory_to_apply(patches, usual_len as u64)).or(streamed_bytes);
         // One step is read ahead of the one that is written.
         let reexpanding_bytes = reader_bytes.zip(chain_bytes(2 * step_bytes)).filter(|_| scratch_bytes > 0);
         let reexpanding_bytes = reexpanding_bytes.map(|(reader, chain)| total(chain.saturating_add(reader)));
