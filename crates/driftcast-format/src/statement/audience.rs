@@ -175,7 +175,11 @@ impl TryFrom<String> for GroupName {
     type Error = BadAudience;
 
     fn try_from(name: String) -> Result<Self, BadAudience> {
-        if name.parse::<ClassName>().is_ok() { Ok(Self(name)) } else { Err(BadAudience::Group(name)) }
+        if name.parse::<ClassName>().is_ok_and(|class| class.list_of().is_none()) {
+            Ok(Self(name))
+        } else {
+            Err(BadAudience::Group(name))
+        }
     }
 }
 

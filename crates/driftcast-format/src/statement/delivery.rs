@@ -26,6 +26,7 @@ const OPENS_WITH_CHECKPOINT: u32 = 17;
 const RECENT_BYTES: u32 = 18;
 const GAPS: u32 = 19;
 const IS_CARRIED: u32 = 20;
+const IS_LIST: u32 = 21;
 
 /// The payloads from which a release's bundle can be rebuilt.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +48,9 @@ pub struct Delivery {
     /// Whether devices have carried the payloads since a rollout, and so lack only the statement.
     #[serde(skip)]
     pub is_carried: bool,
+    /// Whether the bundle is one of a list's two files. It then grows in place on a device, by steps that only append.
+    #[serde(skip)]
+    pub is_list: bool,
 }
 
 /// Some recent version, whole and compressed.
@@ -70,8 +74,8 @@ pub struct Gap {
 impl Delivery {
     /// A delivery with no gaps, whose segments hold only steps.
     pub fn new(checkpoint: Checkpoint, log_start: u64, segments: Vec<PayloadSpec>) -> Self {
-        let (opens_with_checkpoint, gaps, tail, recent_bytes, is_carried) = Default::default();
-        Self { checkpoint, log_start, segments, opens_with_checkpoint, gaps, tail, recent_bytes, is_carried }
+        let (opens_with_checkpoint, gaps, tail, recent_bytes, is_carried, is_list) = Default::default();
+        Self { checkpoint, log_start, segments, opens_with_checkpoint, gaps, tail, recent_bytes, is_carried, is_list }
     }
 
     /// Where the log ends, which is where the next step will go. It never falls from one release to the next.
@@ -180,6 +184,7 @@ impl Delivery {
         fields.put(RECENT_BYTES, self.recent_bytes);
         fields.put(GAPS, Some(&self.gaps).filter(|gaps| !gaps.is_empty()));
         fields.put(IS_CARRIED, self.is_carried.then_some(()));
+        fields.put(IS_LIST, self.is_list.then_some(()));
     }
 
     /// Reads the rest of a body, and returns the fields that are not the delivery's.
@@ -192,6 +197,7 @@ impl Delivery {
             tail: fields.take(TAIL)?.unwrap_or_default(),
             recent_bytes: fields.take(RECENT_BYTES)?,
             is_carried: fields.take::<()>(IS_CARRIED)?.is_some(),
+            is_list: fields.take::<()>(IS_LIST)?.is_some(),
             ..Self::new(checkpoint, log_start, segments)
         };
         Ok((delivery, fields))

@@ -11,7 +11,7 @@ use driftcast_patch::{Base, Needs};
 use rayon::prelude::*;
 
 use super::layout::{self, Layout, SMALL_CHECKPOINT_BYTES, Step, Whole};
-use super::{Added, Shelf};
+use super::{Added, Shelf, list};
 use crate::Stage;
 
 /// A checkpoint under this size is a few frames, so a listener loses little if it has to start again.
@@ -22,6 +22,8 @@ const FITTED_STEPS: usize = 8;
 #[derive(Clone)]
 pub struct Material {
     pub layout: Layout,
+    /// See [`Delivery::is_list`].
+    pub is_list: bool,
     checkpoint: Bytes,
     /// By the position at which each starts.
     steps: BTreeMap<u64, Bytes>,
@@ -31,7 +33,13 @@ impl Material {
     /// A log that starts afresh at `position`.
     pub fn whole(bundle: &Bytes, position: u64, progress: &dyn Fn(Stage)) -> Self {
         let (whole, checkpoint) = compress(bundle, progress);
-        Self { layout: Layout::fresh(position, whole), checkpoint, steps: BTreeMap::new() }
+        Self { layout: Layout::fresh(position, whole), is_list: false, checkpoint, steps: BTreeMap::new() }
+    }
+
+    /// As [`Self::whole`], for one of a list's files.
+    pub fn whole_list(file: &Bytes, position: u64) -> Self {
+        let layout = Layout::fresh(position, stored_sizes(file));
+        Self { layout, is_list: true, checkpoint: stored(file), steps: BTreeMap::new() }
     }
 
     /// What `delivery` was built from, or `None` if a payload is missing or damaged.
@@ -58,7 +66,7 @@ impl Material {
             segments,
             position: delivery.position(),
         };
-        Some(Self { layout, checkpoint: read(&payload)?, steps })
+        Some(Self { layout, is_list: delivery.is_list, checkpoint: read(&payload)?, steps })
     }
 
     /// The bundle, as a new device would arrive at it.
@@ -79,6 +87,9 @@ impl Material {
 
     /// Adds `step`, which leads to `bundle`. The result has no segments if patching is not worth it.
     pub fn advance(&self, step: Bytes, bundle: &Bytes, progress: &dyn Fn(Stage)) -> Self {
+        if self.is_list {
+            return self.advance_list(step, bundle);
+        }
         let (step_bytes, mut compressed) = (step.len() as u64, BTreeMap::new());
         let layout = self.layout.append(step_bytes, bundle.len() as u64, |position| {
             // A version that cannot be rebuilt gives a release that fails its last check.
@@ -91,7 +102,26 @@ impl Material {
         let checkpoint = compressed.remove(&position).map_or_else(|| self.checkpoint.clone(), |(_, bytes)| bytes);
         let mut steps = self.steps.clone();
         steps.insert(self.layout.position, step);
-        Self { layout, checkpoint, steps }
+        Self { layout, is_list: false, checkpoint, steps }
+    }
+
+    fn advance_list(&self, step: Bytes, file: &Bytes) -> Self {
+        let only_appends = patch::list::appended(&log::patches(&step).flatten().collect::<Vec<_>>()).is_some();
+        let layout = list::append(&self.layout, step.len() as u64, only_appends, stored_sizes(file));
+        let has_moved = layout.checkpoint_position != self.layout.checkpoint_position;
+        let mut steps = self.steps.clone();
+        steps.insert(self.layout.position, step);
+        Self {
+            layout,
+            is_list: true,
+            checkpoint: if has_moved { stored(file) } else { self.checkpoint.clone() },
+            steps,
+        }
+    }
+
+    /// A list's checkpoint stays apart, or each device would store it again at each release.
+    fn opens_with_checkpoint(&self) -> bool {
+        !self.is_list && self.layout.opens_with_checkpoint()
     }
 
     /// The last `len` bytes of the last segment's steps, if it has so many.
@@ -113,7 +143,7 @@ impl Material {
     /// Makes `bundle` the checkpoint if the smallest device could not get there from the present one. The steps stay,
     /// for the devices that can apply them.
     pub fn within_small_memory(self, bundle: &Bytes, progress: &dyn Fn(Stage)) -> Self {
-        if self.memory_bytes(bundle.len() as u64) <= WHOLE_ALLOWANCE_BYTES {
+        if self.is_list || self.memory_bytes(bundle.len() as u64) <= WHOLE_ALLOWANCE_BYTES {
             return self;
         }
         let (whole, checkpoint) = compress(bundle, progress);
@@ -122,7 +152,7 @@ impl Material {
 
     /// Codes each payload that `earlier` does not have already.
     pub fn code(&self, earlier: Option<&Delivery>, mtu: usize) -> (Delivery, Vec<Added>) {
-        let (layout, opens_with_checkpoint) = (&self.layout, self.layout.opens_with_checkpoint());
+        let (layout, opens_with_checkpoint) = (&self.layout, self.opens_with_checkpoint());
         let is_linear = (TINY_CHECKPOINT_BYTES..=SMALL_CHECKPOINT_BYTES).contains(&(self.checkpoint.len() as u64));
         let stream_symbol_size = layout.stream().map(|stream| self.symbol_size(stream, earlier, mtu));
         let segment = |(place, steps): (usize, &Vec<Step>)| {
@@ -151,6 +181,7 @@ impl Material {
         let checkpoint = Checkpoint { position: layout.checkpoint_position, payload };
         let delivery = Delivery {
             opens_with_checkpoint,
+            is_list: self.is_list,
             gaps: layout.gaps(),
             ..Delivery::new(checkpoint, layout.log_start, segments)
         };
@@ -160,7 +191,7 @@ impl Material {
     /// Listeners keep their symbols from one release to the next only while the size stays the same.
     fn symbol_size(&self, stream: &[Step], earlier: Option<&Delivery>, mtu: usize) -> u16 {
         // A stream that opens with the checkpoint goes on from that payload, and its newcomers need full frames.
-        let fitted = if self.layout.opens_with_checkpoint() { 0 } else { FITTED_STEPS };
+        let fitted = if self.opens_with_checkpoint() { 0 } else { FITTED_STEPS };
         let steps: Vec<_> = stream.iter().rev().take(fitted).map(|step| layout::bytes([step])).collect();
         let last = earlier.and_then(|earlier| earlier.segments.last()).filter(|spec| spec.codec == CODEC_LINEAR);
         Geometry::linear_symbol_size(mtu, &steps, last.map(|spec| spec.symbol_size))
@@ -184,4 +215,12 @@ fn compress(bundle: &[u8], progress: &dyn Fn(Stage)) -> (Whole, Bytes) {
     progress(Stage::Compressing);
     let compressed = Bytes::from(patch::compress(bundle));
     (Whole { bundle_bytes: bundle.len() as u64, compressed_bytes: compressed.len() as u64 }, compressed)
+}
+
+fn stored(file: &Bytes) -> Bytes {
+    patch::list::checkpoint(file.clone().into()).to_bytes().expect("the file is in memory")
+}
+
+fn stored_sizes(file: &Bytes) -> Whole {
+    Whole { bundle_bytes: file.len() as u64, compressed_bytes: patch::list::checkpoint(file.clone().into()).len() }
 }

@@ -1,6 +1,7 @@
 //! From a bundle and a class's recent releases to the next release's payloads. Nothing here signs or writes.
 
 pub mod layout;
+mod list;
 mod material;
 mod rollout;
 pub(crate) mod stage;
@@ -57,6 +58,8 @@ pub(crate) struct Site<'a> {
     pub shelf: &'a dyn Shelf,
     pub mtu: usize,
     pub now: Timestamp,
+    /// Whether the bundle is one of a [list's](patch::list) files.
+    pub is_list: bool,
 }
 
 /// The payloads of a release, ready to be signed for.
@@ -90,7 +93,8 @@ struct Start {
 
 impl Start {
     fn new(delivery: Delivery, material: Material, old: Bytes, bundle: &Bytes) -> Self {
-        let step = if old == bundle { Bytes::new() } else { log::encode_step(&patch::diff(&old, bundle)).into() };
+        let diff = || if material.is_list { patch::list::diff(&old, bundle) } else { patch::diff(&old, bundle) };
+        let step = if old == bundle { Bytes::new() } else { log::encode_step(&diff()).into() };
         Self { delivery, material, old, step, staged_bytes: None }
     }
 
@@ -157,6 +161,7 @@ impl<'a> Site<'a> {
         let material = match &start {
             Some(start) if start.step.is_empty() => start.material.clone(),
             Some(start) => start.material.advance(start.step.clone(), bundle, progress),
+            None if self.is_list => Material::whole_list(bundle, self.restart_position),
             None => Material::whole(bundle, self.restart_position, progress),
         };
         let material = material.within_small_memory(bundle, progress);
@@ -197,6 +202,10 @@ impl<'a> Site<'a> {
     /// The previous release, unless starting from an earlier one costs the fleet much less.
     fn choose_general_start(&self, bundle: &Bytes) -> Option<Start> {
         let (previous, hash) = (self.recent.first()?, sha256(bundle));
+        if self.is_list || previous.is_list {
+            // A list never goes back, and shares no log with a file.
+            return self.start(previous, bundle).filter(|_| self.is_list == previous.is_list);
+        }
         let missed = |earlier: &Delivery| lacked_bytes(earlier, previous);
         let is_same = |release: &&Release| release.sha256 == hash && previous.sha256 != hash;
         let go_back = |same: Option<&'a Release>| self.start(same.filter(|same| missed(same) > CHEAP_BYTES)?, bundle);

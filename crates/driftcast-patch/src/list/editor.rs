@@ -192,7 +192,9 @@ impl Editor {
         let may_all_go = base_mark > changes.mark() || (base_mark == changes.mark() && !self.has_unmerged());
         let cuts = changes.marks.iter().copied().chain(may_all_go.then_some(end));
         let cuts = cuts.filter(|cut| cut.value <= base_mark);
-        let is_old = |cut: &Mark| now_s.saturating_sub(cut.value) >= KEPT_S && slots - cut.slot >= KEPT_MIN_IDS;
+        let is_old = |cut: &Mark| {
+            now_s.saturating_sub(cut.value) >= KEPT_S + MERGED_WITHIN_S && slots - cut.slot >= KEPT_MIN_IDS
+        };
         let by_age = cuts.clone().filter(is_old).last();
         let by_count = cuts.clone().find(|cut| slots - cut.slot <= KEPT_MAX_IDS);
         let cut = by_age.into_iter().chain(by_count).max_by_key(|cut| cut.slot);

@@ -55,7 +55,7 @@ proptest! {
             Bytes::from(bytes)
         };
         if let Ok(file) = ListFile::open(damaged(&editor.files().base).into()) {
-            (0..300).for_each(|number| drop(look_up(&mixed_id(number), Some(&file), Some(&file))));
+            (0..300).for_each(|number| _ = look_up(&mixed_id(number), Some(&file), Some(&file)));
             ids(&file, &file).take(1000).for_each(drop);
         }
         let records = damaged(&editor.files().base[old.len()..]);
@@ -85,11 +85,11 @@ fn golden_files_and_steps() {
     editor.urgent(&[id("AB12")], &[id("x y")]);
     editor.routine(&[id("cd34")], &[], 1300);
     let body = |bytes: &[u8]| hex::encode(bytes.strip_prefix(b"driftcast list\n").unwrap());
-    assert_eq!(body(&first.base), "GOLD1");
-    assert_eq!(body(&editor.files().urgent), "GOLD2");
-    assert_eq!(hex::encode(diff(&first.base, &editor.files().base)), "GOLD3");
+    assert_eq!(body(&first.base), "00e8070302017820798f020500010e36174f0ce1f2e233a101ab12");
+    assert_eq!(body(&editor.files().urgent), "e807e80700ff0201782079c101ab12");
+    assert_eq!(hex::encode(diff(&first.base, &editor.files().base)), "0afdac02fe0100a101cd34c101ab12");
     let large = create((0..20_000).map(mixed_id), 1000).base;
-    assert_eq!(hex::encode(&sha256(&large)[..8]), "GOLD4");
+    assert_eq!(hex::encode(&sha256(&large)[..8]), "0249ed1cb52c5909");
 }
 
 #[test]
