@@ -195,7 +195,7 @@ impl Editor {
         let is_old = |cut: &Mark| {
             now_s.saturating_sub(cut.value) >= KEPT_S + MERGED_WITHIN_S && slots - cut.slot >= KEPT_MIN_IDS
         };
-        let by_age = cuts.clone().filter(is_old).last();
+        let by_age = cuts.clone().rfind(is_old);
         let by_count = cuts.clone().find(|cut| slots - cut.slot <= KEPT_MAX_IDS);
         let cut = by_age.into_iter().chain(by_count).max_by_key(|cut| cut.slot);
         if let Some(cut) = cut.filter(|cut| cut.slot > slots / TRIM_SHARE) {
