@@ -17,6 +17,8 @@ const FETCHING_BYTES: u64 = 44_000_000;
 const URGENT_BYTES: u64 = 10_000_000;
 /// A gateway keeps the minted symbols of about ten bundles of 8 MB. Less than those of one would be of no use.
 const COMMONS_BYTES: [u64; 2] = [12_000_000, 128_000_000];
+/// A stock needs about a sixth more than its payloads. The most is for two of the largest.
+const STOCK_BYTES: [u64; 2] = [3_000_000, 256_000_000];
 
 /// What patching and expanding may use of a device's limit.
 pub const fn for_jobs(limit_bytes: u64) -> u64 {
@@ -38,6 +40,11 @@ pub fn for_waypoints(limit_bytes: u64) -> u64 {
 pub fn for_commons(limit_bytes: u64) -> u64 {
     let share_bytes = for_jobs(limit_bytes) / 8;
     if share_bytes < COMMONS_BYTES[0] { 0 } else { share_bytes.min(COMMONS_BYTES[1]) }
+}
+
+/// What a gateway may keep of the symbols that its guests draw. With the least limit, that is a few blocks.
+pub fn for_stock(limit_bytes: u64) -> u64 {
+    (limit_bytes.saturating_sub(RESERVED_BYTES) / 4).clamp(STOCK_BYTES[0], STOCK_BYTES[1])
 }
 
 /// What the guests of one UDP link may take. A small device is no gateway, and needs the rest for its own bundles.

@@ -72,6 +72,8 @@
 #![deny(missing_docs)]
 
 pub mod budget;
+pub mod congestion;
+pub mod draw;
 #[cfg(feature = "lab")]
 pub mod lab;
 pub mod mirror;

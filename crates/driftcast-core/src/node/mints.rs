@@ -19,8 +19,13 @@ use crate::payload::{PayloadId, Subtree};
 /// fastest link keeps ahead.
 const MAX_READY: usize = 96;
 
+/// The link in whose name the subtrees that guests draw are minted. No real link has this id.
+pub const STOREKEEPER: LinkId = LinkId(u32::MAX - 1);
+
 pub struct Mints {
     pub commons: Commons,
+    /// What has been minted for the [`STOREKEEPER`], and waits to be taken.
+    pub stocked: Vec<(PayloadId, Arc<Subtree>)>,
     /// The slots whose subtrees go into the commons once they are minted.
     for_commons: BTreeSet<(PayloadId, u32)>,
     slots: BTreeMap<(PayloadId, u32), Slot>,
@@ -53,8 +58,8 @@ impl Slot {
 
 impl Mints {
     pub fn new(commons: Commons) -> Self {
-        let (for_commons, slots, ready, ordered) = Default::default();
-        Self { commons, for_commons, slots, ready, ordered }
+        let (stocked, for_commons, slots, ready, ordered) = Default::default();
+        Self { commons, stocked, for_commons, slots, ready, ordered }
     }
 
     /// The subtrees `among` these that are in hand or ordered, if a link should rather send one of them than order
@@ -123,6 +128,7 @@ impl Mints {
             self.commons.insert(now, id, subtree);
         }
         self.for_commons.remove(&(id, index));
+        self.stocked.extend(subtree.filter(|_| waiting.contains(&STOREKEEPER)).map(|subtree| (id, subtree.clone())));
         self.slots.retain(|_, slot| !slot.is_freed());
         self.ready.retain(|key| matches!(self.slots.get(key), Some(Slot::Ready(..))));
         self.ready.extend(subtree.map(|_| (id, index)));

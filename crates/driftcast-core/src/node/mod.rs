@@ -18,6 +18,7 @@ mod counting;
 mod coverage;
 mod dates;
 mod delegates;
+mod dues;
 mod ending;
 mod files;
 mod fountain;
@@ -44,6 +45,7 @@ mod relay;
 mod spill;
 mod state;
 mod status;
+mod stocks;
 mod timers;
 mod waypoint;
 mod witnesses;
@@ -64,6 +66,7 @@ pub use link::{Allowance, Burst, LinkConfig, LinkId, LinkKind, Listeners, Path, 
 pub use link::{MirrorState, Order, PeerFrame, PeerReport, SUBSCRIPTION_US, Stock, Template};
 pub use receipts::Receipts;
 pub use status::{ClassState, ClassStatus, LinkStatus, Progress, RolloutState, RolloutStatus, Status};
+pub use stocks::Supply;
 pub use timers::RETRY_US;
 
 use self::agenda::News;

@@ -1,5 +1,6 @@
 //! Frames. A frame is one or more parts end to end, and a part's first byte says what it is.
 
+pub mod draw;
 pub mod fountain;
 mod hints;
 pub mod slice;
@@ -79,6 +80,8 @@ pub enum Part<'a> {
     Slice(slice::Slice<'a>),
     /// Only short frames may be reaching the sender, so it asks for slices.
     Chopped,
+    /// What a guest and a gateway say about drawing symbols from a stock.
+    Draw(draw::Draw),
     /// Padding, or a part of a later format.
     Skipped,
 }
@@ -130,6 +133,7 @@ impl<'a> Part<'a> {
                     SHARD => Shard::parse(body).map(Self::Shard),
                     slice::SLICE => slice::Slice::parse(body).map(Self::Slice),
                     slice::CHOPPED => Some(Self::Chopped),
+                    draw::DRAW => Some(draw::take(body)),
                     _ => Some(Self::Skipped),
                 }
             }

@@ -220,11 +220,11 @@ impl LinkConfig {
         Self { rate_bps: self.rate_bps.max(1), mtu, ..self }
     }
 
-    pub(super) fn airtime_us(&self, len: usize) -> u64 {
+    pub(crate) fn airtime_us(&self, len: usize) -> u64 {
         ((len + self.frame_overhead) as u64 * 8_000_000).div_ceil(self.rate_bps)
     }
 
-    pub(super) fn bytes_in(&self, micros: u64) -> u64 {
+    pub(crate) fn bytes_in(&self, micros: u64) -> u64 {
         (u128::from(self.rate_bps) * u128::from(micros) / 8_000_000) as u64
     }
 

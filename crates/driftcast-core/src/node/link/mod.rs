@@ -167,6 +167,12 @@ impl Link {
         }
     }
 
+    pub fn allow_drawing(&mut self) {
+        if let Driver::Peer(peer) = &mut self.driver {
+            peer.drawing.is_allowed = true;
+        }
+    }
+
     pub fn run_on_battery(&mut self) {
         if let Driver::Shared(shared) = &mut self.driver {
             shared.timers.is_on_battery = true;
@@ -260,7 +266,10 @@ impl Link {
             (Driver::Shared(shared), Part::Request(request)) => shared.hear_request(cx, request),
             (Driver::Shared(shared), Part::Slice(slice)) => shared.hear_slice(slice),
             (Driver::Shared(shared), Part::Chopped) => shared.hear_of_chop(now),
-            (Driver::Peer(peer), Part::Branch { tag, branch }) if branch.has_symbols => peer.hear_branch(cx, *tag),
+            (Driver::Peer(peer), Part::Branch { tag, branch }) if branch.has_symbols => {
+                peer.hear_branch(cx, *tag, branch)
+            }
+            (Driver::Peer(peer), Part::Draw(draw)) => peer.hear_draw(cx, draw),
             (Driver::Peer(peer), Part::PeerState(state)) => {
                 peer.hear_state(cx, *state);
                 self.pacer.hasten(now, peer.ceiling().rate_bps);

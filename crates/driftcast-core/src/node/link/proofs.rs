@@ -37,6 +37,8 @@ pub struct ProofPlanner {
     anchored: Range<u32>,
     /// What is left to send of an anchor that takes several frames, highest last.
     anchors: Vec<Span>,
+    /// The height at which the receiver trusts the nodes over all leaves to come, if that is not only the root.
+    top: Option<u8>,
 }
 
 /// What a stream has ready.
@@ -57,9 +59,9 @@ impl Run {
     }
 
     /// The height at which proofs end, if a whole path does not fit.
-    fn lean_top(&self, room: usize) -> Option<u8> {
+    fn lean_top(&self, room: usize, depth: u8) -> Option<u8> {
         let nodes = self.spare_bytes(room)? / NODE_BYTES;
-        (nodes < self.geometry.depth().into()).then(|| nodes.min(LEAN_HEIGHT) as u8)
+        (nodes < depth.into()).then(|| nodes.min(LEAN_HEIGHT) as u8)
     }
 }
 
@@ -71,6 +73,15 @@ pub enum Written {
 }
 
 impl ProofPlanner {
+    /// A planner whose whole paths end at `top`.
+    pub fn below(top: u8) -> Self {
+        Self { top: Some(top), ..Self::default() }
+    }
+
+    fn depth(&self, run: &Run) -> u8 {
+        run.geometry.depth().min(self.top.unwrap_or(u8::MAX))
+    }
+
     /// Makes the next frame useful to someone who has heard none before.
     pub fn restart(&mut self) {
         (self.anchored, self.since_whole) = (0..0, WHOLE_PATH_EVERY);
@@ -88,12 +99,12 @@ impl ProofPlanner {
 
     /// Appends one part of at most `room` bytes.
     pub fn write(&mut self, run: &Run, tree: &impl Nodes, room: usize, out: &mut Vec<u8>) -> Written {
-        let (first, depth, size) = (run.leaves.start, run.geometry.depth(), run.geometry.symbol_size);
+        let (first, depth, size) = (run.leaves.start, self.depth(run), run.geometry.symbol_size);
         if run.spare_bytes(room).is_none() {
             return Written::TooLarge;
         }
         let path_bytes = usize::from(depth) * NODE_BYTES;
-        let lean_top = run.lean_top(room);
+        let lean_top = run.lean_top(room, depth);
         if let Some(height) = lean_top {
             if self.since_whole >= ANCHOR_EVERY || !self.anchored.contains(&first) {
                 self.plan_anchor(run, height, room);
@@ -107,7 +118,7 @@ impl ProofPlanner {
         let top = |last: u32| {
             let meeting_height = |old: &u32| 32 - ((old ^ first) | (old ^ last)).leading_zeros();
             let by_recent = || self.recent.iter().map(meeting_height).max().unwrap_or(0).saturating_sub(1) as u8;
-            lean_top.unwrap_or_else(|| if is_whole { depth } else { by_recent() })
+            lean_top.unwrap_or_else(|| if is_whole { depth } else { by_recent().min(depth) })
         };
         let end = if lean_top.is_some() { self.anchored.end.min(run.leaves.end) } else { run.leaves.end };
         let most = ((room / size) as u32).min(end - first).min(run.limit).clamp(1, wire::MAX_RUN);
@@ -134,7 +145,7 @@ impl ProofPlanner {
         loop {
             let nodes = Span::leaves(self.anchored.clone(), height).at(height);
             let span = |top| Span { height, first: nodes.start, count: nodes.end - nodes.start, top };
-            let depth = run.geometry.depth();
+            let depth = self.depth(run);
             match (height + 1..=depth).rev().map(span).find(|span| wire::nodes_size(span) <= room) {
                 Some(span) if span.top == depth => return self.anchors.push(span),
                 Some(span) => {

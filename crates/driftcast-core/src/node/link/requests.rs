@@ -75,6 +75,8 @@ pub struct Requests {
     /// How many frames of requests have been composed.
     frames: u64,
     orders: Orders,
+    /// On a wire: the payloads that a stock is drawn on for, or that wait for those, each with what is left to request.
+    pub drawn: BTreeMap<PayloadId, Verdict>,
 }
 
 /// How one payload is coming along.
@@ -229,7 +231,7 @@ impl Requests {
     /// The verdict on a payload. A peer that has offered no shortcut in a few replies has none.
     pub fn judge(&self, admission: &Admission<'_>, payload: Needy<'_>) -> Verdict {
         let has_had_its_chance = || self.get(payload.0.id).is_some_and(|transfer| transfer.replies >= PATIENT_TRIES);
-        match admission.judge(payload) {
+        match self.drawn.get(&payload.0.id).copied().unwrap_or_else(|| admission.judge(payload)) {
             Verdict::Shortcut if has_had_its_chance() => Verdict::Nothing,
             verdict => verdict,
         }
@@ -325,7 +327,8 @@ impl Requests {
         let places = self.choose(&payloads, leading, first_turn, count);
         let budgets = is_billed.then(|| {
             let chosen = places.iter().map(|place| payloads[*place]);
-            let wishes = self.wishes(view, occasion, chosen.filter(|it| admission.judge(*it) == Verdict::Symbols));
+            let wishes =
+                self.wishes(view, occasion, chosen.filter(|it| self.judge(&admission, *it) == Verdict::Symbols));
             self.orders.place(&wishes, allowance, now, timing)
         });
         let mut requests = Vec::new();
@@ -333,8 +336,9 @@ impl Requests {
         for (number, &place) in places.iter().enumerate() {
             let (wanted, partial) = payloads[place];
             let transfer = self.transfers.entry(wanted.id).or_default();
+            let free_bytes = if self.drawn.contains_key(&wanted.id) { 0 } else { u64::MAX };
             let budget_bytes =
-                budgets.as_ref().map_or(u64::MAX, |budgets| budgets.get(&wanted.id).copied().unwrap_or(0));
+                budgets.as_ref().map_or(free_bytes, |budgets| budgets.get(&wanted.id).copied().unwrap_or(0));
             let own_room = room / (places.len() - number).min(2);
             let request = transfer.request(wanted, partial, occasion, own_room, budget_bytes);
             (transfer.asked_in, transfer.is_offered) = (Some(self.frames), false);

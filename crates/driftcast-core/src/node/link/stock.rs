@@ -1,25 +1,30 @@
 //! Symbols that a gateway mints once, and gives to any number of peers that have no link.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::proofs::{ProofPlanner, Run, Written};
+use super::proofs::{ProofPlanner, Run, Written, burst_room};
 use crate::node::holding::Holding;
-use crate::payload::{Node, Nodes, PayloadSpec, SUBTREE_LEAVES, Span, Subtree};
-use crate::wire::Request;
+use crate::payload::{Geometry, Node, Nodes, PayloadId, PayloadSpec, SUBTREE_HEIGHT, SUBTREE_LEAVES, Subtree};
+use crate::wire::{Request, draw};
 
-/// The first subtree of a payload that has one block, and the nodes that prove it.
+/// One subtree of a payload, and the nodes that prove it. A push uses the first of a payload that has one block.
 #[derive(Clone)]
 pub struct Stock {
     spec: PayloadSpec,
+    geometry: Geometry,
     subtree: Arc<Subtree>,
-    path: BTreeMap<(u8, u32), Node>,
+    /// The sibling of the subtree's root, and of each node above that.
+    path: Vec<Option<Node>>,
 }
 
 impl Nodes for Stock {
+    #[inline]
     fn node(&self, height: u8, index: u32) -> Option<Node> {
-        self.subtree.node(height, index).or_else(|| self.path.get(&(height, index)).copied())
+        match height.checked_sub(SUBTREE_HEIGHT) {
+            Some(rise) if index == (self.index() >> rise) ^ 1 => *self.path.get(usize::from(rise))?,
+            _ => self.subtree.node(height, index),
+        }
     }
 }
 
@@ -28,9 +33,29 @@ impl Stock {
     pub const LEAVES: u32 = SUBTREE_LEAVES;
 
     pub(in crate::node) fn new(holding: &Holding, subtree: Arc<Subtree>) -> Self {
-        let span = Span::leaves(0..Self::LEAVES, holding.spec.geometry().depth());
-        let path = span.siblings().filter_map(|place| Some((place, holding.node(place.0, place.1)?))).collect();
-        Self { spec: holding.spec, subtree, path }
+        Self::proved_by(holding.spec, subtree, holding)
+    }
+
+    /// A stock whose proofs take their upper nodes from `tree`.
+    pub fn proved_by(spec: PayloadSpec, subtree: Arc<Subtree>, tree: &impl Nodes) -> Self {
+        let (geometry, index) = (spec.geometry(), subtree.index());
+        let sibling = |height| tree.node(height, (index >> (height - SUBTREE_HEIGHT)) ^ 1);
+        Self { spec, geometry, subtree, path: (SUBTREE_HEIGHT..geometry.depth()).map(sibling).collect() }
+    }
+
+    /// Its payload.
+    pub fn id(&self) -> PayloadId {
+        self.spec.id
+    }
+
+    /// Its place among the payload's subtrees.
+    pub fn index(&self) -> u32 {
+        self.subtree.index()
+    }
+
+    /// The size of its symbols and nodes.
+    pub fn memory_bytes(&self) -> u64 {
+        self.subtree.memory_bytes()
     }
 
     /// How many symbols the request asks for, if it is for this payload.
@@ -51,8 +76,8 @@ impl Stock {
         if minted.is_empty() {
             return false;
         }
-        let run = Run { id: self.spec.id, geometry: self.spec.geometry(), leaves: minted, limit: Self::LEAVES };
-        let Written::Symbols(written) = ProofPlanner::default().write(&run, self, mtu.saturating_sub(start), out)
+        let Written::Symbols(written) =
+            ProofPlanner::default().write(&self.run(minted), self, mtu.saturating_sub(start), out)
         else {
             out.truncate(start);
             return false;
@@ -60,5 +85,38 @@ impl Stock {
         leaves.start = written.end;
         out.extend_from_slice(self.subtree.symbols(written));
         true
+    }
+
+    /// Makes the frames for a run in this subtree, for as long as `take` returns true. That is given `heads` with each
+    /// frame's header and proof appended, and the frame's symbols, which need not be copied yet.
+    ///
+    /// Returns the leaves that are left, or `None` if a frame has no room for a symbol.
+    pub fn cut<'a>(
+        &'a self,
+        run: draw::Run,
+        mtu: usize,
+        heads: &mut Vec<u8>,
+        mut take: impl FnMut(&[u8], &'a [u8]) -> bool,
+    ) -> Option<Range<u32>> {
+        let (mut planner, room) = (ProofPlanner::below(run.top), burst_room(&self.geometry, mtu));
+        let mut run = self.run(run.leaves());
+        while !run.leaves.is_empty() {
+            match planner.write(&run, self, room, heads) {
+                Written::TooLarge => return None,
+                // An anchor is of no use without the symbols that follow it.
+                Written::Anchor => _ = take(heads, &[]),
+                Written::Symbols(written) => {
+                    run.leaves.start = written.end;
+                    if !take(heads, self.subtree.symbols(written)) {
+                        break;
+                    }
+                }
+            }
+        }
+        Some(run.leaves)
+    }
+
+    fn run(&self, leaves: Range<u32>) -> Run {
+        Run { id: self.spec.id, geometry: self.geometry, leaves, limit: Self::LEAVES }
     }
 }

@@ -6,6 +6,7 @@ use super::{Allowance, Cuts};
 use crate::node::Counters;
 use crate::node::catalog::{Catalog, Class};
 use crate::node::coverage::Ledger;
+use crate::node::dues::Dues;
 use crate::node::ending::Reading;
 use crate::node::holding::{Holding, held_in, tagged};
 use crate::node::mints::Mints;
@@ -32,9 +33,10 @@ pub struct View<'a> {
     pub subscription: Option<Subscription>,
 }
 
-/// All that a link does to the node: it orders symbols to be minted, and it counts.
+/// All that a link does to the node: it orders symbols to be minted, says which it expects, and counts.
 pub struct Effects<'a> {
     pub mints: &'a mut Mints,
+    pub dues: &'a mut Dues,
     pub counters: &'a mut Counters,
     pub ledger: Option<&'a mut Ledger>,
 }
@@ -142,6 +144,11 @@ impl<'a> View<'a> {
     /// Whether a signed release says that the payload leads to an urgent version.
     pub fn may_be_urgent(&self, id: PayloadId) -> bool {
         self.urgent_version(id) != Version::NONE
+    }
+
+    /// The payloads that [may be urgent](Self::may_be_urgent).
+    pub fn urgent_payloads(&self) -> impl Iterator<Item = PayloadId> {
+        self.releases().filter(|it| it.urgent != Version::NONE).flat_map(|it| it.payloads()).map(|spec| spec.id)
     }
 
     /// The newest urgent version that a signed release says it leads to.

@@ -25,6 +25,7 @@ use super::catalog::{Catalog, Class};
 use super::clock::{Clock, SavedClock};
 use super::commons::Commons;
 use super::coverage::Ledger;
+use super::dues::Dues;
 use super::files::Files;
 use super::fountain::{Collector, Spring};
 use super::holding::{Holding, PayloadState};
@@ -52,6 +53,7 @@ pub struct State {
     pub catalog: Catalog,
     pub payloads: Payloads,
     pub mints: Mints,
+    dues: Dues,
     collector: Collector,
     pub spring: Spring,
     files: Files,
@@ -136,6 +138,7 @@ impl State {
             catalog,
             payloads,
             mints,
+            dues: Dues::default(),
             files,
             fresh_draw: None,
             setbacks,
@@ -178,10 +181,8 @@ impl State {
             fountain,
             subscription: self.spring.subscription,
         };
-        (
-            view,
-            Effects { mints: &mut self.mints, counters: &mut self.agenda.counters, ledger: self.ledger.as_deref_mut() },
-        )
+        let (counters, ledger) = (&mut self.agenda.counters, self.ledger.as_deref_mut());
+        (view, Effects { mints: &mut self.mints, dues: &mut self.dues, counters, ledger })
     }
 
     /// Runs one step of admission, with what it may see of the node.

@@ -133,16 +133,24 @@ impl Worker {
                 }
             }
             let now = clock.now().uptime;
-            let wait_us = locked(&self.shared.sweeps).due_at().map(|at| at.since(now));
-            let is_blocked = wait_us == Some(0) && !self.socket.has_room();
-            if wait_us == Some(0) && !is_blocked {
+            let is_due = locked(&self.shared.sweeps).due_at().is_some_and(|at| at <= now);
+            let has_room = !is_due || self.socket.has_room();
+            // A push that is urgent goes first in any case. Any other shares the rate with the symbols that guests draw.
+            let has_room = has_room && self.desk.counter.serve(now, &self.socket);
+            if is_due && has_room {
                 self.desk.sweep(now, &self.socket);
-            } else if is_blocked {
+            }
+            let sweep_at = locked(&self.shared.sweeps).due_at();
+            let wait_us = sweep_at.into_iter().chain(self.desk.counter.due_at(now)).min().map(|at| at.since(now));
+            if !has_room {
                 self.sleep(PollFlags::IN | PollFlags::OUT, None);
+            } else if wait_us == Some(0) {
+                continue;
             } else if frames == 0 {
                 self.sleep(PollFlags::IN, wait_us);
             } else if is_drained {
-                let nap_us = if frames < 2 * BATCH_DATAGRAMS && !self.has_passed { NAP_US.1 } else { NAP_US.0 };
+                let is_awaited = self.has_passed || self.desk.counter.is_busy(now);
+                let nap_us = if frames < 2 * BATCH_DATAGRAMS && !is_awaited { NAP_US.1 } else { NAP_US.0 };
                 self.has_passed = false;
                 self.sleep(PollFlags::empty(), Some(wait_us.map_or(nap_us, |wait_us| wait_us.min(nap_us))));
             }

@@ -12,8 +12,9 @@ use super::places::Key;
 use super::row::{Habits, Row, Seat};
 use super::rows::{SHARDS, Shard};
 use super::shared::{Counts, Shared};
+use super::stock::{Counter, Customer};
 use super::visit::{Pass, Visit};
-use crate::link::control::Control;
+use crate::link::control::{self, Control};
 use crate::link::datagram::{self, DatagramSocket, Target};
 use crate::link::door::{Door, Limits, Verdict};
 use crate::link::seal::{Unsealed, Word};
@@ -32,6 +33,7 @@ pub struct Desk {
     rate_bps: u64,
     door: Door,
     pub outbox: Outbox,
+    pub counter: Counter,
     counts: Counts,
     now: Uptime,
     /// When the link's rate would next allow a frame, as of [`Self::begin`].
@@ -45,7 +47,8 @@ impl Desk {
     pub fn new(shared: Arc<Shared>, desks: usize) -> Self {
         let (bulletin, rate_bps) = (shared.bulletin(), shared.config.rate_bps / desks as u64);
         let (outbox, counts, now, free_at, is_pressed) = Default::default();
-        Self { shared, bulletin, rate_bps, door: Door::new(), outbox, counts, now, free_at, is_pressed }
+        let counter = Counter::new(shared.clone(), desks);
+        Self { shared, bulletin, rate_bps, door: Door::new(), outbox, counter, counts, now, free_at, is_pressed }
     }
 
     /// Call it before each batch of frames.
@@ -101,6 +104,12 @@ impl Desk {
                 return (!is_control).then_some(Pass::Stranger);
             }
         };
+        let customer = Customer { target: from, seal: habits.seal, mtu: habits.mtu };
+        if habits.seal.is_agreed() && self.counter.take(self.now, customer, frame) {
+            row.received_bytes = control::count_frame(row.received_bytes, frame.len());
+            row.note_heard(self.now);
+            return None;
+        }
         let digests = bulletin.template.digests.as_ref();
         let asks = digests
             .filter(|_| row.habits.seal.is_agreed())

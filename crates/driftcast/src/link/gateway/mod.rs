@@ -20,6 +20,7 @@ mod saver;
 mod scatter;
 mod seats;
 mod shared;
+pub mod stock;
 mod sweeps;
 mod visit;
 
@@ -45,12 +46,14 @@ use self::rows::SHARDS;
 use self::saver::Saver;
 use self::seats::Seats;
 pub use self::shared::Shared;
+use self::stock::Storekeeper;
 pub use self::visit::{Guest, Parting, Pass};
 pub use super::capacity::MAX_ROWS;
 use super::cookie::Cookies;
 use super::datagram::DatagramSocket;
 pub use super::datagram::Target;
 use super::{Claims, Direction, LinkSpec, Wiring};
+use crate::host::Waker;
 
 /// Up to this many rows, the node's thread works the desk, and each heartbeat is sent at once and not with the next reply.
 const FEW_ROWS: usize = 2_048;
@@ -68,12 +71,15 @@ pub(super) struct Gateway {
     editor: Editor,
     editions: Editions,
     seats: Seats,
+    storekeeper: Storekeeper,
     /// An issuer has none, since it keeps nothing about recipients.
     saver: Option<Saver>,
     /// The desk of the node's thread.
     pub desk: Desk,
     pub crew: Option<Crew>,
     blocked_until: Uptime,
+    /// When that desk next serves asks.
+    served_at: Option<Uptime>,
     /// When the link's accounts were last told what the desks have sent.
     counted_at: Uptime,
     next_shard: usize,
@@ -91,8 +97,9 @@ impl Gateway {
         spec.direction == Direction::Both && spec.budget_bytes_per_day.is_none() && spec.rate_bps >= LEAST_RATE_BPS
     }
 
-    pub fn new(wiring: &mut Wiring, cookies: Cookies, data: &std::path::Path) -> Self {
+    pub fn new(wiring: &mut Wiring, cookies: Cookies, data: &std::path::Path, waker: Waker) -> Self {
         let shared = shared_for(wiring, cookies);
+        shared.stockroom.bell.get_or_init(|| Box::new(move || waker.wake()));
         let now = wiring.now.uptime;
         let saver = (!wiring.node().is_issuers()).then(|| Saver::new(data, wiring.spec().label()));
         let told = saver.as_ref().and_then(|saver| saver.load(&shared, wiring.patience(), now));
@@ -104,9 +111,11 @@ impl Gateway {
             editor,
             editions: Editions::default(),
             seats: Seats::default(),
+            storekeeper: Storekeeper::default(),
             saver,
             crew: None,
             blocked_until: Uptime(0),
+            served_at: None,
             counted_at: now,
             next_shard: 0,
         }
@@ -125,6 +134,7 @@ impl Gateway {
         shared.most_links.store(most.links, Ordering::Relaxed);
         wiring.counts().evicted_peers += shared.rows.limit_to(most.rows) as u64;
         let is_crowded = self.rows() > FEW_ROWS;
+        shared.stockroom.note_guests(self.rows());
         if named != bulletin.named || is_crowded != bulletin.is_crowded || !cookies.has_key_of(&bulletin.cookies) {
             let new: Vec<_> = named.difference(&bulletin.named).copied().collect();
             shared.publish(Bulletin { named, is_crowded, cookies: cookies.clone(), ..Bulletin::clone(&bulletin) });
@@ -154,6 +164,9 @@ impl Gateway {
             wiring.node_mut().call_unasked(clocks);
         }
         self.saver.iter_mut().for_each(|saver| saver.follow(wiring.node()));
+        // Guests ask as soon as they are told of a release, so the stock must know of it first.
+        let clocks = wiring.now;
+        self.storekeeper.keep(wiring.node_mut(), clocks, &self.shared.stockroom);
         if self.editor.edit(wiring.node_mut(), now, &self.shared) {
             self.crew.iter().for_each(Crew::wake);
         }
@@ -167,6 +180,11 @@ impl Gateway {
                 self.blocked_until = now + FULL_SOCKET_US;
             }
         }
+        // A crew that has just started leaves this desk the asks that it has queued.
+        if self.blocked_until <= now && !self.desk.counter.serve(now, socket) {
+            self.blocked_until = now + FULL_SOCKET_US;
+        }
+        self.served_at = self.desk.counter.due_at(now).map(|at| at.max(self.blocked_until));
         self.pass_editions_on(wiring, socket);
         self.count(wiring);
     }
@@ -186,7 +204,7 @@ impl Gateway {
     }
 
     pub fn wake_at(&self) -> Option<Uptime> {
-        [self.sweep_at(), self.edition_at(), self.editor.due_at].into_iter().flatten().min()
+        [self.sweep_at(), self.served_at, self.edition_at(), self.editor.due_at].into_iter().flatten().min()
     }
 
     fn edition_at(&self) -> Option<Uptime> {

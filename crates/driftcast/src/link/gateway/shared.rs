@@ -8,6 +8,7 @@ use driftcast_store::locked;
 
 use super::bulletin::Bulletin;
 use super::rows::Rows;
+use super::stock::Stockroom;
 use super::sweeps::Sweeps;
 use crate::link::capacity::Capacity;
 
@@ -17,6 +18,7 @@ pub struct Shared {
     pub(super) capacity: Capacity,
     pub rows: Rows,
     pub sweeps: Mutex<Sweeps>,
+    pub stockroom: Stockroom,
     /// What the link's accounts have yet to be told.
     pub counts: Mutex<Counts>,
     /// The least size of symbols that a row has subscribed to since the node was last told.
@@ -69,6 +71,7 @@ impl Shared {
             most_links,
             rows,
             sweeps,
+            stockroom: Stockroom::default(),
             counts,
             subscribed,
             owes_edition,

@@ -7,11 +7,11 @@
 use std::collections::VecDeque;
 
 use driftcast_core::Uptime;
+use driftcast_core::congestion::{Sample, Window};
 use driftcast_core::node::Path;
 
 use super::frame_size::{FrameSize, Large};
 use super::tally::Tally;
-use super::window::{Sample, Window};
 use crate::link::control::{self, Control, HEADER_BYTES};
 use crate::link::seal;
 
@@ -90,6 +90,7 @@ pub struct Flow {
     /// The last frame, and how many have passed a stalled window since the peer was last heard.
     sent_at: Uptime,
     passes: u32,
+    asked_at: Option<Uptime>,
     next_frame_us: f64,
     used_at: Uptime,
     /// Sending has stopped until the path is empty, so that the base round trip can be measured.
@@ -119,6 +120,7 @@ impl Flow {
             timeouts: 0,
             sent_at: now,
             passes: 0,
+            asked_at: None,
             next_frame_us: 0.0,
             used_at: now,
             is_draining: false,
@@ -166,6 +168,15 @@ impl Flow {
         let due = 1.0 + (now.0 as f64 + 1.0 - self.next_frame_us) / self.window.pause_us(bytes, rtt_us.max(1.0));
         let room = self.window.bytes().saturating_sub(self.in_flight_bytes()).div_ceil(bytes as u64);
         (due as usize).min(room as usize)
+    }
+
+    /// Call it before sending asks, whose answers measure the round trip themselves. Returns whether the peer has sent
+    /// nothing since the last frame although it has had the time, so that a poll should find out whether it is there.
+    pub fn note_ask(&mut self, now: Uptime) -> bool {
+        let has_received =
+            std::mem::replace(&mut self.received_when_polled, self.received_bytes) != self.received_bytes;
+        let was_ask = self.asked_at.replace(now) == Some(self.sent_at);
+        was_ask && !has_received && self.polls.is_empty() && now.since(self.sent_at) > self.timeout_us()
     }
 
     /// Counts some frames of one length, and returns the poll that must follow them, if one must.

@@ -4,7 +4,6 @@ mod answers;
 mod arrivals;
 #[cfg(test)]
 mod budget_tests;
-mod delay;
 mod flow;
 #[cfg(test)]
 mod flow_tests;
@@ -27,7 +26,6 @@ mod tally;
 mod teller;
 mod thrift;
 mod trial;
-mod window;
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -240,7 +238,9 @@ impl Udp {
         if !Gateway::suits(wiring.spec()) {
             return self.keep_roll(wiring, port);
         }
-        let pool = self.pool.get_or_insert_with(|| Pool::new(Gateway::new(wiring, self.cookies.clone(), &self.data)));
+        let pool = self.pool.get_or_insert_with(|| {
+            Pool::new(Gateway::new(wiring, self.cookies.clone(), &self.data, self.waker.clone()))
+        });
         pool.maintain(wiring, &mut self.table, port);
         pool.gateway.maintain(wiring, &port.socket, &self.cookies, self.owners.keys().copied().collect())
     }

@@ -181,6 +181,10 @@ impl Peer {
         self.earn_echo(traffic);
         self.is_owed_report |= traffic == Traffic::Urgent;
         self.flow.iter_mut().filter(|_| self.is_muted).for_each(Flow::count_pass);
+        let is_ask = frames.first().is_some_and(|frame| wire::draw::Draw::starts(frame));
+        if self.flow.as_mut().is_some_and(|flow| is_ask && flow.note_ask(now)) {
+            self.poll(wiring, port);
+        }
         if let Some(poll) = self.flow.as_mut().and_then(|flow| flow.send(now, len, frames.len())) {
             self.answers.note_poll(now);
             // A padded poll is longer than the batch's frames, and a poll that cannot be sent counts as lost.
@@ -614,6 +618,9 @@ impl Peer {
         let link = wiring.open(LinkConfig { kind: LinkKind::Wire, rate_bps: u64::MAX, mtu, frame_overhead });
         self.measure(wiring, link);
         self.link = Some(link);
+        if self.role == Role::Configured {
+            wiring.node_mut().allow_drawing(link);
+        }
         self.quieten(wiring);
         link
     }

@@ -3,7 +3,9 @@
 //! Reports carry timestamps and their echoes, as TCP's do (RFC 7323). They measure the round trip, and tell the sender
 //! what was still on its way when a request was made, so that nothing is sent twice however long the path is.
 
+mod drawing;
 mod editions;
+mod needs;
 mod pace;
 mod pages;
 mod portion;
@@ -18,27 +20,23 @@ use std::hash::{Hash, Hasher};
 use fastrand::Rng;
 use rustc_hash::FxHasher;
 
+use self::drawing::Drawing;
 use self::editions::Editions;
 pub use self::editions::SUBSCRIPTION_US;
 use self::pace::Pace;
 use self::pages::Pages;
 use self::portion::Portion;
 use self::seeking::Seeking;
-use super::budget::admission::{Admission, Verdict};
 use super::budget::ration::{Ration, pause_us};
 use super::budget::window::Window;
 use super::outbox::{Next, Outbox, ungoverned};
-use super::requests::{Arrival, Requests, priority};
+use super::requests::Requests;
 use super::timers::Timers;
-use super::trickle::{Limits, Trickle, doubled};
-use super::tuning::{
-    LONGEST_NOTICE_US, LONGEST_SILENCE_US, MAX_REQUESTS, QUICK_ANSWERS, REQUEST_BYTES, ROUNDS_PER_DOUBLING,
-    SLOWEST_FRAME_S, Timing,
-};
+use super::trickle::{Limits, Trickle};
+use super::tuning::{LONGEST_NOTICE_US, LONGEST_SILENCE_US, MAX_REQUESTS, QUICK_ANSWERS, SLOWEST_FRAME_S, Timing};
 use super::view::needy;
 use super::{Allowance, Context, LinkConfig, LinkId, Path, Quiet, Traffic, View, advert};
 use crate::node::agenda::News;
-use crate::node::holding::Holding;
 use crate::payload::PayloadId;
 use crate::statement::{Kind, Statement};
 use crate::wire::{Advert, ClassFilter, PeerState, Priority, Request, Synopsis};
@@ -52,11 +50,14 @@ const HELD_LAPSE_US: u64 = 8_000_000;
 /// After an urgent release has come, more are expected for a time, and no long payload is asked for. That time is a
 /// spent budget's first pause, doubled this many times.
 const NEWS_DOUBLINGS: u8 = 3;
+/// A node with more wires than this serves them only whole payloads.
+const MOST_FORWARDED_WIRES: usize = 128;
 
 pub struct Peer {
     pub timers: Timers,
     pub outbox: Outbox,
     pub editions: Editions,
+    pub drawing: Drawing,
     pub quiet: Quiet,
     /// See [`Node::relay_all`](crate::node::Node::relay_all).
     pub relays_all: bool,
@@ -144,6 +145,7 @@ impl Peer {
             timers: Timers::new(Timing::new(config, Path::default()), rng),
             outbox: Outbox::new(link, origins),
             editions: Editions::default(),
+            drawing: Drawing::default(),
             quiet: Quiet::default(),
             config,
             path: Path::default(),
@@ -384,6 +386,10 @@ impl Peer {
     pub fn hear_request(&mut self, cx: &mut Context<'_>, request: &Request) {
         (self.parts, self.is_asked) = (self.parts + 1, true);
         let Some(holding) = cx.view.tagged(request.tag).filter(|_| self.parts <= 1 + MAX_REQUESTS) else { return };
+        // Passing on what has come so far costs so much for each wire that a crowd would keep the rest from arriving.
+        if holding.partial().is_some() && cx.effects.mints.commons.wires > MOST_FORWARDED_WIRES {
+            return;
+        }
         let timing = self.timers.timing;
         self.outbox.hear_asker(cx, &timing);
         // Each stream starts at leaves of its own, or short contacts, and two wires to one peer, would bring the same.
@@ -394,50 +400,6 @@ impl Peer {
         stream.lapses_at = cx.now + lapse_us;
         stream.hear(cx, request, self.as_of);
         stream.place = if stream.priority == Priority::Urgent { self.parts } else { 0 };
-    }
-
-    pub fn hear_branch(&mut self, cx: &Context<'_>, tag: [u8; 2]) {
-        let is_refused = |asked: &[u8; 4]| {
-            asked.starts_with(&tag) && cx.view.tagged(*asked).and_then(Holding::partial).is_some_and(|it| it.is_full)
-        };
-        if self.requests.note_frame(cx.view, tag) || self.asked.iter().any(is_refused) {
-            self.report.hurry(cx.now, 0);
-        }
-    }
-
-    /// The next report is due when the symbols stop, or before the sender runs out or forgets.
-    pub fn hear_symbols(&mut self, cx: &Context<'_>, arrival: &Arrival) {
-        let (now, timing) = (cx.now, self.timers.timing);
-        self.requests.note(cx, &timing, timing.patience_us(), arrival);
-        self.outbox.streams.skip(arrival.id, arrival.leaves.clone());
-        self.note_progress();
-        self.has_given_urgent |= arrival.priority == Priority::Urgent;
-        self.bytes_since_report += arrival.bytes;
-        let stalls_at = self.requests.get(arrival.id).and_then(|transfer| transfer.stalls_at(&timing)).unwrap_or(now);
-        self.inflow.count(now, arrival.bytes);
-        let is_running_out = self.bytes_since_report > REQUEST_BYTES as u64 / 4
-            || (self.is_peer_holding_back() && self.inflow.is_half_used(&timing));
-        let is_stale =
-            cx.view.partial(arrival.id).zip(self.portions.get_mut(&arrival.id)).is_some_and(|(partial, portion)| {
-                portion.count(partial, arrival.bytes / partial.geometry.symbol_size as u64)
-            });
-        let renew_at = if is_running_out || is_stale { now } else { self.reported_at + timing.patience_us() / 2 };
-        let starves_at = self.starves_at(cx.view, arrival.id);
-        (self.fruitless, self.unanswered) = (if starves_at.is_some() { self.fruitless } else { 0 }, 0);
-        self.report.reset(now);
-        self.report.prompt(now, |_| starves_at.into_iter().fold(stalls_at.min(renew_at), Uptime::min).since(now));
-    }
-
-    /// When to ask again for the best payload, if it is urgent and a lesser one that is coming would hide its silence.
-    fn starves_at(&self, view: View<'_>, coming: PayloadId) -> Option<Uptime> {
-        let timing = &self.timers.timing;
-        let is_better = |id| view.wanted.iter().take_while(|it| it.id != coming).any(|it| it.id == id);
-        let best = view.wanted.first().filter(|best| best.urgent && best.id != coming).and_then(|_| needy(view).next());
-        let (best, _) = best.filter(|(best, _)| best.urgent && is_better(best.id))?;
-        let first_us = if self.asked.contains(&best.id.tag()) { timing.answer_us() } else { timing.slot_us / 2 };
-        let pause_us = doubled(first_us, self.fruitless / ROUNDS_PER_DOUBLING, timing.patience_us());
-        let stalls_at = self.requests.get(best.id).and_then(|transfer| transfer.stalls_at(timing));
-        Some(stalls_at.into_iter().fold(self.reported_at + pause_us, Uptime::max))
     }
 
     /// Reacts to a change in what the device knows, holds or wants.
@@ -463,6 +425,9 @@ impl Peer {
         let (had_need, old_best, was_seeking) = (self.need.is_some(), self.best, self.is_seeking());
         self.review_needs(cx);
         self.give_sought(cx);
+        if had_need && self.need.is_none() {
+            self.drawing.note_finished();
+        }
         if !was_seeking && self.is_seeking() {
             self.report.hurry(now, self.timers.timing.answer_us());
         }
@@ -510,19 +475,6 @@ impl Peer {
         self.pace = Pace::default();
     }
 
-    fn review_needs(&mut self, cx: &Context<'_>) {
-        let admission = Admission::new(cx.view, cx.allowance, self.relays_all);
-        let lacked = || needy(cx.view).filter(|(wanted, _)| !cx.view.is_being_checked(wanted.id));
-        let verdicts = || lacked().map(|payload| (payload.0, self.requests.judge(&admission, payload)));
-        let is_asked = |verdict| matches!(verdict, Verdict::Symbols | Verdict::Shortcut);
-        let best = verdicts().find(|(_, verdict)| is_asked(*verdict)).map(|(wanted, _)| wanted);
-        (self.need, self.best) = (best.map(priority), best.filter(|it| it.urgent).map(|it| it.id));
-        self.best_bytes = self.best.and_then(|id| cx.view.partial(id)).map_or(0, |partial| partial.needed_bytes());
-        self.needs_shortcut = cx.view.needs_shortcut();
-        self.awaits_refill = self.is_metered && verdicts().any(|(_, verdict)| verdict == Verdict::AfterRefill);
-        self.review_seeking(cx);
-    }
-
     /// Whether tries are known to cost somebody a budget.
     fn is_paced(&self) -> bool {
         self.is_metered || self.is_held() || self.quiet.repeats
@@ -554,13 +506,18 @@ impl Peer {
     pub fn send_at(&self, allowance: Allowance) -> Option<Uptime> {
         let report_at = self.next_report(allowance).map(|(at, _)| at);
         let outbox_at = self.outbox.send_at(&self.timers.timing, allowance, ungoverned);
-        [report_at, outbox_at, self.editions.send_at(&self.config, allowance)].into_iter().flatten().min()
+        let edition_at = self.editions.send_at(&self.config, allowance);
+        [report_at, outbox_at, edition_at, self.drawing.send_at(allowance)].into_iter().flatten().min()
     }
 
     pub fn poll(&mut self, cx: &mut Context<'_>, out: &mut Vec<u8>) -> Traffic {
+        let now = cx.now;
+        let is_due = |at: Option<Uptime>| at.is_some_and(|at| at <= now);
+        if let Some(traffic) = is_due(self.drawing.send_at(cx.allowance)).then(|| self.draw(cx, out)).flatten() {
+            return traffic;
+        }
         // A busy gateway gives each wire a turn only now and then. If it spent those on telling impatient peers what
         // they already know, none would get what it is waiting for.
-        let is_due = |at: Option<Uptime>| at.is_some_and(|at| at <= cx.now);
         let says_nothing = self.is_consistent && self.need.is_none();
         let gives_way = says_nothing && is_due(self.outbox.send_at(&self.timers.timing, cx.allowance, ungoverned));
         let has_edition_due = is_due(self.editions.send_at(&self.config, cx.allowance));

@@ -12,6 +12,7 @@ use crate::node::link::tuning::{HELD_REPORT_US, LONGEST_NOTICE_US, LONGEST_SILEN
 use crate::node::link::view::needy;
 use crate::node::link::{Allowance, Context, Traffic, advert};
 use crate::payload::PayloadId;
+use crate::wire::draw::Draw;
 use crate::wire::{Advert, PeerState, Priority, Request, SEAL_BYTES};
 
 /// A peer with a later urgent version sends it without seeing the inventory, which only the tries after these include.
@@ -176,8 +177,13 @@ impl Peer {
             let inventory = has_page.then(|| self.pages.take(cx.view, timing.config.mtu));
             Advert { inventory, sought: self.take_sought(), ..advert::compose(cx.view.catalog, [0; 2], draw) }
                 .write(out);
-            requests = self.compose_requests(cx, draw, timing.config.mtu.saturating_sub(out.len() + SEAL_BYTES));
+            let is_able = self.drawing.would_take_offer() && !self.is_held();
+            let kept_bytes = SEAL_BYTES + if is_able { Draw::ABLE_BYTES } else { 0 };
+            requests = self.compose_requests(cx, draw, timing.config.mtu.saturating_sub(out.len() + kept_bytes));
             requests.iter().for_each(|request| request.write(out));
+            if is_able && !requests.is_empty() {
+                Draw::Able.write(out);
+            }
         }
         self.asked = requests.iter().map(|request| request.tag).collect();
         self.asked_priority = requests.iter().map(|request| request.priority).max();

@@ -4,7 +4,7 @@
 //! that another flow keeps a queue there. Ours may then be longer, as in Copa's competitive mode, since a flow's share of
 //! a bottleneck is its share of the queue.
 
-use driftcast_core::Uptime;
+use crate::Uptime;
 
 /// The standing queue that is allowed on a path of our own: this many frames, and this long or this share of the base.
 const QUEUE_FRAMES: f64 = 2.0;

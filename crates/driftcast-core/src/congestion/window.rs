@@ -2,15 +2,14 @@
 //!
 //! - Slow start ends at the path's capacity as a packet train shows it (Hoe, 1996), before it overflows a queue.
 //! - The window shrinks when it holds a standing queue, as in Vegas, since a revocation would wait in that queue.
-//!   [`Delay`] says how much of one is allowed.
+//!   `delay.rs` says how much of one is allowed.
 //! - Loss that a cut does not lower is the path's own. The cut is then undone, as in RFC 4015, and only loss above
 //!   that level counts as congestion.
 //!
-//! A window of less than [`MIN_FRAMES`] is kept by pacing alone, as in Swift.
-
-use driftcast_core::Uptime;
+//! A window of less than four frames is kept by pacing alone, as in Swift.
 
 use super::delay::{Delay, TIMER_NOISE_US};
+use crate::Uptime;
 
 /// As in RFC 6928.
 const INITIAL_FRAMES: f64 = 10.0;
@@ -46,9 +45,13 @@ const OWN_LOSS_FRAMES: f64 = 500.0;
 /// What one report says about the bytes that were sent since the one before.
 #[derive(Clone, Copy, Debug)]
 pub struct Sample {
+    /// When the poll went that the report answers.
     pub polled_at: Uptime,
+    /// When the report came.
     pub reported_at: Uptime,
+    /// How many bytes it speaks of.
     pub sent_bytes: f64,
+    /// How many of those arrived.
     pub delivered_bytes: f64,
     /// What earlier samples took for lost, and may only have been late.
     pub late_bytes: f64,
@@ -104,6 +107,7 @@ struct BeforeCut {
     was_queued: bool,
 }
 
+/// How much one flow may have in flight on one path.
 #[derive(Clone, Debug)]
 pub struct Window {
     bytes: f64,
@@ -141,6 +145,7 @@ impl Round {
 }
 
 impl Window {
+    /// A first window, for frames of this size with their headers.
     pub fn new(frame_bytes: usize, now: Uptime) -> Self {
         Self {
             bytes: INITIAL_FRAMES * frame_bytes as f64,
@@ -184,6 +189,7 @@ impl Window {
         self.delay.needs_base(now)
     }
 
+    /// Takes what a report has shown.
     pub fn take(&mut self, sample: Sample) {
         let (now, rtt_us) = (sample.reported_at, sample.reported_at.since(sample.polled_at).max(1) as f64);
         if sample.finds_base {
