@@ -29,7 +29,7 @@ fn inspect_and_readers_see_whole_rising_versions_while_a_daemon_activates() {
 
 #[test]
 fn inspect_changes_nothing_and_reports_only_what_a_program_can_read() {
-    let mut recovering = 0;
+    let mut half_done = 0;
     for operations in 0..18 {
         let device = Device::holding(0, &[&bundle("list", 1)]);
         let (store, _) = device.start();
@@ -41,13 +41,9 @@ fn inspect_changes_nothing_and_reports_only_what_a_program_can_read() {
         let inspection = inspect_with(&device.disk, &device.paths, &mut || {}).unwrap();
         assert_eq!((device.contents(), inspection.used_bytes), (before, device.disk.used_bytes()));
         let state = inspection.state;
-        match active_counter(&state, "list") {
-            Some(counter) => assert_eq!(device.shown("list"), Some(content("list", counter))),
-            None => {
-                assert_eq!(state.floor.versions[&class("list")].counter(), 2);
-                recovering += 1;
-            }
-        }
+        let counter = active_counter(&state, "list").expect("one of the two bundles is always there");
+        assert_eq!(device.shown("list"), Some(content("list", counter)));
+        half_done += usize::from(state.floor.versions[&class("list")].counter() != counter);
     }
-    assert!(recovering > 0);
+    assert!(half_done > 0);
 }
