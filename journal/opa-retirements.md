@@ -101,9 +101,24 @@ The second case above was claimed too widely, and both readings missed why: they
 
 The probe costs an OPA that starts empty one more request, and a persisting one three refusals in its log, which took under 2 s.
 
-**What is left.** A persisting OPA refuses the probe whether its disk has the old bundle or the empty one. So it still loses data that it was given between its start and its first request,
-for as long as the retired class stays in its config (`retired_class_wipes_a_restarted_persisting_opa`). Only the first option ends that. Four empty OPAs that all ask before any of them has
-shown the probe look like one that refuses it.
+Four empty OPAs that all ask before any of them has shown the probe look like one that refuses it.
+
+## A persisting OPA that restarts
+
+A persisting OPA refuses the probe whether its disk has the old bundle or the empty one. So at every start it lost the data that it had been given before its first request (`retired_class_wipes_a_restarted_persisting_opa`).
+
+| Option | Why, or why not |
+|---|---|
+| Ask OPA at an address that the operator gives | It is exact, but only for those who set it, and they could as well take the class out of OPA's config. Not built. |
+| Claim nothing once one OPA has unloaded the class | A second persisting OPA keeps the retired permits, in silence. Not built. |
+| Leave a marker in the empty bundle, which makes OPA refuse the claim | It would tell the two apart. But a marker needs a root, and any root makes OPA refuse every other bundle without roots, which may be a revocation. Not built. |
+| **Once one OPA has unloaded the class, claim only the names under `data` that its bundles had** | Chosen. A second OPA still loses the retired data, and the first keeps all else. |
+
+This is not the old sweep, which guessed at keys in place of the claim on all data. That claim still goes to the first OPA, and to any that shows a bundle. It also goes to all whenever the names are in any doubt: YAML at the top, an odd name, over 64 of them,
+a bundle that could not be read, or a record that is damaged or from 0.2.0. It costs a second pass over each bundle without roots, when OPA first asks for it.
+
+**What is left.** Data of OPA's own is still lost if it has one of the class's names (`retired_class_claims_its_names_in_a_restarted_persisting_opa`). Only the first and third options end that.
+A second OPA keeps data under names that the device has forgotten, if the device lost its data while that OPA was down and the class's names then changed.
 
 ## Cost
 

@@ -1,11 +1,12 @@
 //! Reads a bundle as Open Policy Agent does, for the issuer's guard and for a device's API.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::io::{BufRead, BufReader, Read};
 
 use driftcast_format::statement::OpaClass;
 use flate2::bufread::MultiGzDecoder;
-use serde::de::{DeserializeOwned, Deserializer, IgnoredAny, MapAccess, Visitor};
+use serde::de::{DeserializeOwned, Deserializer, Error, IgnoredAny, MapAccess, Unexpected, Visitor};
 
 use crate::publish::guard::containers::MAX_UNPACKED_BYTES;
 use crate::publish::guard::tarball;
@@ -14,6 +15,10 @@ use crate::publish::guard::tarball;
 pub const GZIP_START: [u8; 3] = [0x1f, 0x8b, 8];
 /// A file of data that is longer than this is not empty, whatever it holds.
 const MAX_EMPTY_DATA_BYTES: u64 = 64;
+
+/// A device keeps the names of a class's data, which a thief could make up at will.
+pub const MAX_DATA_NAMES: usize = 64;
+const MAX_NAME_BYTES: usize = 128;
 
 /// What OPA makes of a bundle.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -32,11 +37,28 @@ pub struct Archive {
 
 impl Archive {
     /// `None` if OPA could not read it. It may be gzipped, since a device's API gzips what is not.
-    pub fn read(mut bundle: impl BufRead) -> Option<Self> {
-        match bundle.fill_buf().ok()?.starts_with(&GZIP_START) {
-            true => Self::read_tar(&mut MultiGzDecoder::new(bundle)),
-            false => Self::read_tar(&mut bundle),
-        }
+    pub fn read(bundle: impl BufRead) -> Option<Self> {
+        unzipped(bundle, Self::read_tar)
+    }
+
+    /// The names directly under `data` at which a bundle has any data. `None` unless they are certain, plain and few.
+    pub fn data_names(bundle: impl BufRead) -> Option<BTreeSet<String>> {
+        let mut names = Names::default();
+        let mut read = |path: &[u8], content: &mut dyn Read| {
+            let path = String::from_utf8_lossy(path);
+            let path = path.trim_start_matches(['.', '/']);
+            match (path.split_once('/'), path.rsplit('/').next()?) {
+                (_, "patch.json") => None,
+                (_, name) if !["data.json", "data.yaml", "data.yml"].contains(&name) => Some(()),
+                (Some((folder, rest)), _) if !rest.contains("..") => names.add(folder.into()),
+                (None, "data.json") => {
+                    serde_json::Deserializer::from_reader(BufReader::new(content)).deserialize_map(&mut names).ok()
+                }
+                _ => None,
+            }
+        };
+        unzipped(bundle, |tar| tarball::walk(&mut tar.take(MAX_UNPACKED_BYTES), |it| read(&it.path, it.content)))?;
+        Some(names.0)
     }
 
     /// The kinds of a class that has had only this bundle.
@@ -74,6 +96,41 @@ impl Archive {
             is_signed: signatures.is_some(),
             ..found
         })
+    }
+}
+
+fn unzipped<T>(mut bundle: impl BufRead, read: impl FnOnce(&mut dyn Read) -> Option<T>) -> Option<T> {
+    match bundle.fill_buf().ok()?.starts_with(&GZIP_START) {
+        true => read(&mut MultiGzDecoder::new(bundle)),
+        false => read(&mut bundle),
+    }
+}
+
+#[derive(Default)]
+struct Names(BTreeSet<String>);
+
+impl Names {
+    /// A root cannot stand for every name, and `system` is OPA's own.
+    fn add(&mut self, name: String) -> Option<()> {
+        let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_-".contains(&byte));
+        let is_root = is_plain && (1..=MAX_NAME_BYTES).contains(&name.len()) && name != "system";
+        self.0.insert(name);
+        (is_root && self.0.len() <= MAX_DATA_NAMES).then_some(())
+    }
+}
+
+impl<'de> Visitor<'de> for &mut Names {
+    type Value = ();
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("an object with a few plain names")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut object: A) -> Result<(), A::Error> {
+        while let Some((name, IgnoredAny)) = object.next_entry()? {
+            self.add(name).ok_or_else(|| A::Error::invalid_value(Unexpected::Map, &self))?;
+        }
+        Ok(())
     }
 }
 

@@ -6,7 +6,7 @@
 
 mod archive;
 
-pub use archive::{Archive, GZIP_START};
+pub use archive::{Archive, GZIP_START, MAX_DATA_NAMES};
 use driftcast_format::statement::{MAX_EMPTY_BUNDLE_BYTES, OpaClass, Release};
 use driftcast_format::{Bytes, ClassName};
 

@@ -4,9 +4,9 @@ mod dialogue;
 mod record;
 mod retirement;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Seek};
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -101,9 +101,19 @@ impl Opa {
             return Some(*has_roots);
         }
         let (path, stated) = (active.path.clone(), active.opa.clone());
-        let read = move || Ok(kinds_of(BufReader::new(File::open(path)?), stated));
-        let kinds = self.workers.run(read).await.ok()??;
-        self.with(class, active, |dialogue| dialogue.record.learn(&kinds));
+        let read = move || {
+            let mut bundle = BufReader::new(File::open(path)?);
+            let Some(kinds) = kinds_of(&mut bundle, stated) else { return Ok(None) };
+            bundle.rewind()?;
+            let names = if kinds.has_roots { Some(BTreeSet::new()) } else { Archive::data_names(bundle) };
+            Ok(Some((kinds, names)))
+        };
+        let (kinds, names) = self.workers.run(read).await.ok().flatten().unzip();
+        self.with(class, active, |dialogue| {
+            kinds.iter().for_each(|kinds| dialogue.record.learn(kinds));
+            dialogue.record.data_names.add(names.flatten());
+        });
+        let kinds = kinds?;
         locked(&self.read).insert(class.clone(), (sha256, kinds.has_roots));
         Some(kinds.has_roots)
     }
@@ -189,6 +199,24 @@ pub fn saved_faults(data: &Path, status: &Status) -> BTreeMap<ClassName, OpaFaul
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_names_of_a_bundles_data_are_given_only_if_they_are_certain() {
+        let names = |files: &[(&str, &str)]| {
+            let mut bundle = tar::Builder::new(Vec::new());
+            for (path, text) in files {
+                let mut header = tar::Header::new_ustar();
+                header.set_size(text.len() as u64);
+                bundle.append_data(&mut header, path, text.as_bytes()).unwrap();
+            }
+            Archive::data_names(&bundle.into_inner().unwrap()[..]).map(|names| Vec::from_iter(names).join(" "))
+        };
+        let plain = [("data.json", r#"{"b": {"x": 1}, "a": []}"#), ("c/d/data.yaml", "x: 1"), ("e/door.rego", "")];
+        assert_eq!(names(&plain).as_deref(), Some("a b c"));
+        for file in [("data.yaml", "a: 1"), ("data.json", r#"{"a/b": 1}"#), ("data.json", "{"), ("patch.json", "{}")] {
+            assert_eq!(names(&[plain[1], file]), None, "{file:?}");
+        }
+    }
 
     #[test]
     fn a_bundle_without_roots_is_known_for_one_whatever_its_release_states() {

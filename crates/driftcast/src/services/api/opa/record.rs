@@ -1,12 +1,13 @@
 //! What a device remembers of OPA's requests for one class, in `DATA/opa/CLASS@seen`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use driftcast_core::ClassName;
 use driftcast_core::statement::OpaClass;
+use driftcast_issuer::guard::opa::MAX_DATA_NAMES;
 use driftcast_store::disk::if_present;
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +34,29 @@ pub struct Record {
     pub given: Option<String>,
     /// The ETag of the last bundle without roots that OPA loaded. An OPA that shows it has no data but the class's.
     pub rootless_tag: Option<String>,
+    /// A record of 0.2.0 does not have them.
+    #[serde(default = "DataNames::unknown")]
+    pub data_names: DataNames,
+}
+
+/// The names directly under `data` of all the bundles without roots that OPA was given, unless some are not known.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct DataNames(pub Option<BTreeSet<String>>);
+
+impl Default for DataNames {
+    fn default() -> Self {
+        Self(Some(BTreeSet::new()))
+    }
+}
+
+impl DataNames {
+    fn unknown() -> Self {
+        Self(None)
+    }
+
+    pub fn add(&mut self, names: Option<BTreeSet<String>>) {
+        self.0 = self.0.take().zip(names).map(|(old, new)| &old | &new).filter(|all| all.len() <= MAX_DATA_NAMES);
+    }
 }
 
 /// Whether OPA has the data of a bundle without roots, which it drops only for another such bundle or when it restarts.
@@ -80,7 +104,8 @@ impl Record {
         match if_present(fs::read(path(data, class, ENDING))) {
             Ok(None) => Self::read_earlier(data, class),
             found => {
-                found.ok().flatten().and_then(parse).unwrap_or(Self { holds: Some(String::new()), ..Self::default() })
+                let behind = Self { holds: Some(String::new()), data_names: DataNames::unknown(), ..Self::default() };
+                found.ok().flatten().and_then(parse).unwrap_or(behind)
             }
         }
     }
@@ -94,7 +119,8 @@ impl Record {
             _ => RootlessData::Unknown,
         };
         let had_roots = claims.is_some_and(|claims| claims == b"roots\n");
-        Self { holds: loaded.map(|_| String::new()), had_roots, rootless_data, ..Self::default() }
+        let holds = loaded.map(|_| String::new());
+        Self { holds, had_roots, rootless_data, data_names: DataNames::unknown(), ..Self::default() }
     }
 }
 

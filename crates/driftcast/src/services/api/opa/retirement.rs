@@ -22,6 +22,8 @@ pub enum Empty {
     /// It claims all data, as the class's own bundles did. OPA refuses it beside any other bundle, and then cannot
     /// have had one of those. [`Self::Plain`] follows it, so that other bundles and OPA's own API can have the data.
     ClaimingAll,
+    /// It takes the place of [`Self::ClaimingAll`], and claims only the names under which the class had data.
+    Claiming(Vec<String>),
     /// It claims nothing, so OPA takes it beside any other bundle. That drops the rules, and the data under the last roots.
     Plain,
 }
@@ -35,7 +37,7 @@ impl Empty {
         match self {
             Self::Signed(bundle) => hex::encode(Sha256::digest(bundle)),
             Self::Probe => "probed".into(),
-            Self::ClaimingAll => "cleared".into(),
+            Self::ClaimingAll | Self::Claiming(_) => "cleared".into(),
             Self::Plain => RETIRED.into(),
         }
     }
@@ -51,6 +53,7 @@ impl Empty {
                 vec![manifest(&[&root]), ("patch.json", json!({"data": changes}))]
             }
             Self::ClaimingAll => vec![manifest(&[""])],
+            Self::Claiming(names) => vec![manifest(&Vec::from_iter(names.iter().map(String::as_str)))],
             Self::Plain => vec![manifest(&[])],
         };
         let mut archive = tar::Builder::new(GzEncoder::new(Vec::new(), Compression::fast()));

@@ -163,7 +163,7 @@ impl Dialogue {
             return Empty::Plain;
         }
         let has_rootless = self.record.rootless_tag.as_ref().is_some_and(|tag| request.holds(tag));
-        let claiming_all = (has_rootless || self.record.never_had_roots()).then_some(Empty::ClaimingAll);
+        let claiming_all = (has_rootless || self.record.never_had_roots()).then(|| self.claim(request));
         // An OPA that has just started shows no bundle, whether it has loaded the old one from its disk or has data of its own.
         let probe = (claiming_all.is_some() && request.holds.is_none()).then_some(Empty::Probe);
         let mut all: Vec<_> =
@@ -172,6 +172,15 @@ impl Dialogue {
         self.empty_offers = self.empty_offers.wrapping_add(1);
         self.offer = Some(Offer { tag: empty.tag(), has_roots: None });
         empty
+    }
+
+    /// Once an OPA has unloaded the class, one that has just started is most likely the same, and may have data of its own.
+    /// It may also be a second one with the old bundle on its disk, so the class's own names are still claimed.
+    fn claim(&self, request: &Request<'_>) -> Empty {
+        let Record { rootless_data, rootless_tag, data_names, .. } = &self.record;
+        let is_unloaded = rootless_tag.is_some() && *rootless_data == RootlessData::Gone;
+        let names = data_names.0.clone().filter(|_| is_unloaded && request.holds.is_none());
+        names.map_or(Empty::ClaimingAll, |names| Empty::Claiming(Vec::from_iter(names)))
     }
 
     /// OPA has [`POLL_LIMIT`] to fetch a new bundle. A removal is in doubt at once, since it may be OPA's last news.

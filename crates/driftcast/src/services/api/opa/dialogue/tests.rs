@@ -134,6 +134,21 @@ fn every_other_opa_gets_the_claim_on_all_data_of_a_class_that_never_had_roots_un
 }
 
 #[test]
+fn only_the_classs_own_names_are_claimed_once_an_opa_has_unloaded_it_and_all_of_them_are_known() {
+    let names = |name: &str| Some([name.to_owned()].into());
+    for (second, later) in [(names("b"), Empty::Claiming(vec!["a".into(), "b".into()])), (None, Empty::ClaimingAll)] {
+        let mut story = Story::with_loaded(false);
+        [names("a"), second].into_iter().for_each(|names| story.dialogue.record.data_names.add(names));
+        story.activate(None, false);
+        for claim in [Empty::ClaimingAll, later] {
+            story.refuse("");
+            assert_eq!(story.dialogue.offer_empty(&Request { holds: None }, &story.active), claim);
+            assert_eq!([story.ask("cleared"), story.ask(RETIRED)], [RETIRED; 2]);
+        }
+    }
+}
+
+#[test]
 fn data_that_outlasts_a_change_of_roots_is_never_claimed_and_is_a_fault_until_opa_restarts() {
     let mut story = Story::with_loaded(false);
     story.activate(Some("two"), true);
