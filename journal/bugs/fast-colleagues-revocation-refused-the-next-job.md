@@ -9,5 +9,7 @@ Script: `fast_colleagues_revocation_refuses_the_next_job`.
   answer, a revocation from before that time counts as seen, whatever the wall clocks say.
 - **Test.** The script.
 - **Cost.** The reading loses 1.8 s an hour to the allowance for drift, so a daily job gains only for revocations that are over about 45 s old.
-- **Left open.** `fast_colleagues_revocation_refuses_a_new_runner`: a machine with no decision since it booted has no reading. A fast colleague gives it the same dates as a slow
-  bucket that was set right during its request. It is refused once, since the other choice can undo a revocation. One that joins after the revocation is not refused.
+- **The same on a new runner** (`fast_colleagues_revocation_refuses_a_new_runner`). Only a decision saved a reading, so a machine's first one had none. Any command that reaches the bucket now saves the boot's first reading, as `join`, `get` and `status` do.
+- **What no design can fix.** The job may be the very first command since booting. Take two runs, in both of which the colleague's clock is a minute fast.
+  In the first, it revokes 5 s before the job begins. In the second, it revokes just after, and the bucket's clock steps 5 s forward before the bucket answers. The job reads the same dates in both, and has no earlier reading to show the step.
+  To publish would undo a revocation in the second, so it is refused in both, and works when it is run again. `--if-version` needs no clock.

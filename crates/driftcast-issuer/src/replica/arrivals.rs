@@ -91,9 +91,13 @@ pub(crate) fn announce_here(machine: &Machine, tenure: &Tenure<'_>, held: &State
     update(machine, tenure, |file| announce(&mut file.classes, held, next));
 }
 
-/// Comes once `held` is committed.
+/// Comes once `held` is committed. It also keeps the boot's first reading of a shared store's clock, for the first decision.
 pub(crate) fn date_here(machine: &Machine, tenure: &Tenure<'_>, held: &State) {
-    update(machine, tenure, |file| date(&mut file.classes, held, Moment::now().us));
+    update(machine, tenure, |file| {
+        date(&mut file.classes, held, Moment::now().us);
+        let first = || machine.stores.shared().and_then(|store| Some((store.address(), store.clock()?)));
+        file.store = file.store.take().or_else(first);
+    });
 }
 
 /// Prepares `next` to replace `stored` in the shared store.
@@ -110,7 +114,7 @@ fn store_clock(machine: &Machine) -> Option<ClockReading> {
     Some(machine.stores.shared()?.clock()?.within(saved_clock(machine)))
 }
 
-/// What this machine knew of the shared store's clock at its last decision.
+/// What this machine knew of the shared store's clock at its last decision, or else when it first asked.
 fn saved_clock(machine: &Machine) -> Option<ClockReading> {
     let (store, (address, clock)) = (machine.stores.shared()?, read(machine)?.store?);
     (address == store.address()).then_some(clock)
