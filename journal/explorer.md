@@ -206,7 +206,7 @@ Each of these seeds fails on a build of 0.2.0's lab. All but 639 and 70133 are h
 |---|---|---|
 | 71159 | `age` | A wrong answer, [now fixed](clocks.md). Heartbeats bore out a small step back of the clock. |
 | 639 | `pair` | A holder kept two revocations from a neighbour. [It is fixed](bugs/evicted-step-strands-a-release.md#the-step-did-not-come-back-if-its-release-had-a-successor). |
-| 70133, 71003, 71202, 71225 | `convergence` | An alarm comes after its remedy. [It is open](bugs/rebuilt-issuer-sets-a-release-aside.md). |
+| 70133, 71003, 71202, 71225 | `convergence` | An alarm comes after its remedy. [It is fixed](bugs/rebuilt-issuer-sets-a-release-aside.md). |
 | 71103 | `error` | The oracle's mistake, [since mended](bugs/stale-spare-vouched-for-restore.md). A block image set the spare back to before a restore that the directory had recorded. Such a spare cannot show that the directory is the latest, so refusing a routine release is right. |
 | 71112 | `terms` | The oracle's mistake, which is still there. |
 

@@ -67,13 +67,13 @@ The unchanged explorer failed 4 of 500 fresh seeds, from 81000. All four fail on
 
 ## Why classes keep several signers
 
-One signer for each class in an epoch would end the delegate's half of this, and the vectors with it. It would not end the half that is still open, since a snapshot and a machine without
+One signer for each class in an epoch would end the delegate's half of this, and the vectors with it. It would not end the other half, since a snapshot and a machine without
 its bucket sign with the issuer's own key. It would also take from the issuer the power to revoke in a delegated class without the offline root key.
 
-## What is left
+## Two machines of a bucket
 
-In an undelegated class, a second urgent release by a machine that still has not heard ends the alarm, and a truck that misses the first never raises it
-(`busy_colleague_buries_an_outage_revocation`). The issuer reports the conflict once the two sides meet. Three ways out were weighed on paper:
+In an undelegated class, a second urgent release by a machine that still had not heard ended the alarm, and a truck that missed the first never raised it
+(`busy_colleague_buries_an_outage_revocation`). The issuer reported the conflict once the two sides met. Three ways out were weighed on paper:
 
 | Way | Why not |
 |---|---|
@@ -94,7 +94,7 @@ Neither adds a byte until there is an outage or a silence, and neither waits for
 
 Each story ran once with the real program and a mock of S3. Unless the row says otherwise, A revokes alone, B revokes twice, and the truck takes A's release and B's last by parcel.
 
-| Story | Today | Spots | Marks |
+| Story | Before | Spots | Marks |
 |---|---|---|---|
 | As in the script, where no daemon runs | silent loss | alarm | alarm |
 | B revokes three times, and the truck takes each | silent loss | alarm | alarm |
@@ -116,18 +116,48 @@ up to a minute later, and to ask again is to make a revocation wait. A class als
 Marks find the loss, because the machine that is cut off is the one that knows it. But 0.2.0 keeps only what is common to both sides when it joins them, which drops the mark. Its next release then looks
 like one by a machine that never heard. The second truck was still disputed after two urgent publications, which breaks the runbook's remedy in a fleet that is half upgraded.
 
-### The design to build
+### A vector without names
 
-The two halves cover opposite directions, so it takes both. This much is reasoned, and has not run.
+The plan after those two was to build both, with a flag for programs that hand marks on, and a rule for `issuer dismiss`. That was six parts, and relays could not have judged a mark from a statement's head.
+We went back to the third way above instead, which had been dropped because releases would have to name their machine. They need not. **A version already shows where it was signed:** even counters through the bucket, and
+one odd remainder of 64 for each machine that is cut off. Within such a *lane*, each revocation knew of those before it.
 
-1. The first revocation of a class in an outage carries a mark, in a field of its own. `hidden_since_restore`, `follows_restores` and `Proposal::is_blind` read any blind spot as a restore, so it must not be one.
-2. An urgent release of a machine that is cut off carries the span since the last revocation that the machine had from the bucket. That is one span for the whole outage, in the same field.
-   Silence of a standby adds nothing.
-3. The catalog keeps the marks and merges them like the roll, so that a spare puts back what 0.2.0 drops. A release lists the newest few of its epoch. A missing mark proves nothing if the list is full of newer ones.
-4. A device draws no conclusion from a release of 0.2.0, which then hides the loss as it does today. So a release must show that its program hands marks on, even when it has none.
-   This is the open question: a flag would add to every statement, unless a field that is already there can say it.
-5. `issuer dismiss` makes the next urgent release say that it overrules the marks that it lacks, up to its own version. Otherwise a machine that is destroyed leaves an alarm that only a rotation ends.
-   The truck's report cannot be relied on, since a relay chooses what to pass on from a statement's head, which would not have the mark.
-6. `shows_no_word` in `given_up.rs` gains the test of the mark and the span. The rest of the device's rule stays.
+So a release lists the highest urgent version that it knows in each lane ([`known_urgent.rs`](../crates/driftcast-format/src/statement/known_urgent.rs)). It takes that from its parents' statements, and the catalog gains nothing.
 
-The rows of the table are its tests. The history explorer needs the check of a device's health that is described above, and should then find no loss between two machines of a bucket.
+- **It is one more case of `Place::overlooks`.** That function needs only an urgent version, which a head has. The device's alarm, the relays' choice of what to pass on and the issuer's search for hidden conflicts all call it, so none of them changed.
+- **It cannot raise a false alarm.** The list only bounds what the signer knew, however the versions were given out. A parent without a list, as from 0.2.0 or from before `issuer move`, is taken to have known everything up to its own urgent version.
+  So a machine of 0.2.0 hides a loss as it always did, and nothing depends on the fleet's oldest program.
+- **It removed `note_unread`.** A restored machine now tells another's revocation from its own by the lane, [at once](bugs/doubted-machine-replaces-an-overheard-revocation.md).
+- **It crosses rotations,** unlike a blind spot. Otherwise a rotation during the outage would bury the revocation.
+
+| Story | With the vector | Test |
+|---|---|---|
+| A revokes alone, and B ten times. One truck takes each, and one only the last | alarm on both | `tests/issuer/outages.rs` |
+| The other way round; both are cut off; B rotates first | alarm on both | the same |
+| 8 seeds of 30 revocations on three machines, each cut off at random | for all 3,480 pairs, the later overlooks the earlier exactly if its machine had not met it | the same |
+| The machines meet, and B publishes both changes and then once more, with either program | healthy | the same, and `dispute_over_an_outage_ends_only_when_answered` |
+| A never returns | alarm until `--overrule` | both |
+| B runs 0.2.0 during the outage | silent loss, by reading | |
+
+Nobody on the roll, and no daemon, takes part in any of these, so the rows in which spots failed need no test of their own.
+
+**The cost.** A release from a bucket grows by 3 bytes, and by about 6 for each lane that has had a revocation, up to eight. Beyond that the longest silent pass for heard. A directory's releases do not change.
+A panel's class has no list, since an approver of 0.2.0 refuses a field that it cannot show.
+
+**An exact alarm needs an exact end.** If a revocation never reaches the bucket, nothing else ends the truck's alarm, which is true for as long as it lasts. Three ends were weighed.
+
+| It ends | Why, or why not |
+|---|---|
+| At the first urgent release after `issuer dismiss` | It needs a record for each class, misses runners, and lets a service's next revocation end the alarm with nobody watching. |
+| At a release with `--unheard` | Scripts pass that flag so that nothing is ever refused. They would switch the protection off. |
+| **At a release with `--overrule`** | Chosen. The operator vouches for one file, and no state is kept. |
+
+The history explorer showed this at once: in 2 of its 300 seeds, and in one fixed story, a machine lost its outage's release and the operator's one urgent publication no longer ended every alarm. One of the seeds had a routine release,
+and there the new rule was needlessly wide, so it now covers only revocations. For the others the explorer's operator adds `--overrule`, and only in a class with a revocation that was signed without the bucket and is not in the log.
+
+**A port.** `an_unreadable_page_only_puts_off_the_alarm_...` required that a revocation from an outage raise no alarm while the log's pages cannot be read. The statements now prove it without any page. The test asks for the alarm at once, and tells its old story with a routine release.
+
+### What is left
+
+- Two machines [that share a lane](roll-call.md#what-no-design-can-fix) look like one. A truck is disputed if it sees the first unaware release, even one with the same version, but not after a second.
+- A whole-disk snapshot forks a lane without knowing it, so the same holds there. A lane for each boot would end that, but versions have no room for it.

@@ -57,6 +57,7 @@ These tested only a downgrade, or a program before 0.2.0 that runs beside this o
 `earlier_rotation_lets_one_key_sign_for_a_panel`, `issuer_signs_a_lost_panels_class_without_end`, `panel_comes_back_after_one_key_signed`,
 `earlier_programs_root_is_signed_without_panel`, `init_ignores_lock_of_earlier_daemon`, `floorless_pilot_behind_earlier_gateway_has_no_bundle`,
 `group_breaks_import_after_downgrade`, `rollout_overlooks_a_quiet_earlier_issuer` and `linked_floor_is_replaced_by_earlier_release`.
+`earlier_program_drops_a_panel` was ported as `panels_release_outlasts_new_keys`, which keeps the part of its story that needs no older program.
 
 The new `machines_of_a_bucket_are_upgraded_in_turn` plays the upgrade itself. The other stories of a mixed fleet now use 0.2.0, and the checker of promises excuses that release nothing.
  Several used to accept a refusal or a warning, and now require delivery.

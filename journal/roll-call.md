@@ -66,9 +66,21 @@ A standby also keeps its lane of versions, however many runners have joined sinc
 A sees the same in both runs. We require that A confirms in the first, or every finished CI job would stop the heartbeats. So A confirms in the second,
 unless the revocation is refused there, and that may be the only machine left. A flag for it would refuse the first try and prevent nothing. So such a machine signs
 an urgent release, and says that the others go on confirming. It refuses a routine one, which can wait.
+A truck that has its revocation is protected like any other, since that [needs no roll](given-up-revocations.md#a-vector-without-names).
 
-**Two such machines that revoke within the same 0.64 s** can still share a version, if 32 machines have written since one of them did. There are more
-runners than versions near the clock, and none may be refused. It ends as an ordinary conflict.
+**Two such machines that revoke within the same 0.64 s** can still share a version, if 32 machines have written since one of them did (`silent_runner_shares_a_lane`).
+Three things are wanted of a machine that is cut off:
+
+1. It may revoke, however many others have joined, since it may be the only one left.
+2. Its version is below that of any revocation that is made over some time W later, anywhere, and above any that was made over W earlier. A truck refuses a lower version, and it cannot ask the others what they have signed.
+3. No other machine picks its version.
+
+By the second, all that revoke at one moment choose among the versions within W of the clock, and there are only so many. A machine's choice cannot depend on whether another is revoking too, since it sees the same either way. So with more machines than that, two
+choose alike when both revoke. The bucket can decide which two, and it picks the one that has been silent longest.
+
+The number 32 is our choice of W, and only the existence of such a number is forced. Lanes for good would give up the second wish instead. With a thousand runners over a fleet's life, the newest would sign 20 s ahead or wait that long,
+and that grows without end. It would harm every outage on a runner, to spare the case in which two revoke one class in the same second. A collision costs little more than two versions a tick apart do: each side's trucks keep their bundle until the machines meet,
+the issuer then reports the conflict, and a truck that gives up its side is [disputed](given-up-revocations.md#a-vector-without-names).
 
 **A machine of 0.2.0** neither calls nor answers. A new format of the catalog would stop it confirming, and revoking too. The promise holds from the
 moment at which the last machine is upgraded.

@@ -10,12 +10,10 @@ Test: `a_machine_that_has_lost_its_floor_does_not_take_a_revocation_from_an_outa
   a conflict only with a stranger's release, so this one became a parent.
 - **Fix, if the hearer is without the bucket.** It takes a forgotten release for an overheard one too. Both machines then report the conflict, and the truck fails `--max-age`.
 - **A wrong guess.** That seemed enough, since the log would otherwise have the other machine's release. It does not while the signer is the one that is cut off, as the second script shows.
-- **Fix, if the signer is without the bucket.** The hearer still replaces the release. When the signer is back, the merge finds a release in its log that the bucket has
-  replaced as forgotten, and whose odd version shows that it was signed in an outage (`note_unread` in `history/bypassed.rs`). Both machines then report the conflict.
-  A first attempt required that the signer had never heard of the replacement. It failed the script, in which the signer's daemon overhears that.
-- **Tried and dropped:** leaving a conflict at once with any forgotten release that has an odd version. It passed both scripts, and trucks were disputed too.
-  But 2 of the lab's 29 tests of histories failed, one of them in 2 of its 300 seeds. There a machine had truly forgotten its own release from an outage, and one urgent publication no longer ended the doubt.
-  The hearer sees the same in both cases, so only the signer's return tells them apart.
-- **Not built:** counting every forgotten release, which would cost that second publication after each restore of the bucket that lost a release.
-- **What is left.** Until the signer is back, nothing reports the lost revocation, although a silent standby fails `issuer status` and stops the heartbeats.
-  If the signer never comes back, the only sign is the note about the restore.
+- **Fix, if the signer is without the bucket.** The version shows the lane in which it was signed. A revocation in another machine's lane is overheard, and not forgotten.
+  So the hearer reports the conflict at once, and the truck is [disputed](../given-up-revocations.md#a-vector-without-names) until the two have met.
+- **The first fix for that half** let the hearer replace the release. When the signer came back, the merge found it in the signer's log and reported the conflict (`note_unread`). Until then, or for good if the signer was lost,
+  nothing reported the lost revocation. It is removed, and the second script and the test now ask for the early report too.
+- **Tried and dropped:** leaving a conflict with any forgotten release that has an odd version. A machine that had truly forgotten its own release from an outage then needed more than one urgent publication.
+  We concluded that the hearer sees the same in both cases. It does not, since the bucket still knows which lane is its own.
+- **Cost.** A machine whose directory was restored is a new machine, with a new lane. If its own revocation from an outage is lost with it, the operator needs `--overrule`, and the publication's warning says so.

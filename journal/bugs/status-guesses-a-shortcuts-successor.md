@@ -1,8 +1,10 @@
-# Status guesses the version of a shortcut's successor
+# Status guessed the version of a shortcut's successor
 
-This bug is open, and has no test.
+Test: `a_device_that_hears_only_a_shortcut_gives_the_true_version_of_its_successor`.
 
 - **Found by** the record of clients under faults, once in 137,312 readings, for 0.7 s, on a beam.
-- **Cause, by reading.** A device that hears a rotation's shortcut first knows that a later release exists, and `hear_release` notes that as the shortcut's version plus 1.
-  If the successor has a rollout, its version is the shortcut's plus 2. Status then shows a newest version that nobody signed, until the successor's statement comes.
-- **To try.** Keep "something later exists" apart from a version, so that no version is made up.
+- **Cause.** A device that hears a rotation's shortcut first knows that a later release exists, and took its version for the shortcut's plus 1. With a bucket, versions go in steps of 2, or of 64 in an outage.
+- **A wrong guess.** We first blamed rollouts, which play no part.
+- **Fix.** The shortcut says how many versions lie between the two, in 3 bytes, and only if there are any.
+- **Not built:** keeping "something later exists" apart from a version. Status would then say `fetching` with no newer version to name, and five rules that compare versions would need a second case.
+- **Limit.** A shortcut that 0.2.0 signed with a bucket does not say, so the guess stands until the next rotation.

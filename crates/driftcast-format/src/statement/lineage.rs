@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::StatementError;
 use super::fields::Fields;
+use super::{KnownUrgent, StatementError};
 use crate::{Timestamp, Version};
 
 /// The ids of these fields. All are optional, since a device that skips them still never goes back in version.
@@ -21,6 +21,9 @@ const SUPERSEDED: u32 = 72;
 const GIVES_WAY: u32 = 80;
 const DECISIONS_HEARD: u32 = 82;
 const FIRST_STAGED: u32 = 84;
+const KNOWN_LATEST: u32 = 86;
+const KNOWN_THROUGH: u32 = 88;
+const VERSIONS_SKIPPED: u32 = 90;
 
 /// All that a device compares when it chooses between two releases. `C` tells one bundle from another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -112,8 +115,13 @@ impl<const N: usize> Place<'_, N> {
 
     /// Whether the signer cannot have known of a lower release that is or includes the `urgent` version.
     pub fn overlooks(&self, urgent: Version) -> bool {
-        let mut spots = self.lineage.unseen(self.id().version);
-        spots.any(|spot| spot.has(urgent)) && ![self.urgent(), self.rank.urgent].contains(&urgent)
+        self.has_missed(urgent) && ![self.urgent(), self.rank.urgent].contains(&urgent)
+    }
+
+    /// Whether its signer knew of no other decision with the `urgent` version.
+    pub fn has_missed(&self, urgent: Version) -> bool {
+        self.unseen().any(|spot| spot.has(urgent))
+            || self.lineage.known_urgent.as_ref().is_some_and(|known| known.lacks(self.urgent(), urgent))
     }
 
     /// The versions among which its signer knew of no urgent one, except perhaps [`Self::urgent`].
@@ -174,6 +182,9 @@ pub struct Lineage {
     /// The same, for decisions of any urgency.
     #[serde(skip)]
     pub decisions_heard: Option<Awareness>,
+    /// With a shared store, which of its machines' revocations the signer knew of. Only the statement keeps this.
+    #[serde(skip)]
+    pub known_urgent: Option<KnownUrgent>,
     /// When the urgent decision that this one includes was made, unless that is the earlier of its version's counter and
     /// this one's date. Only the statement keeps this.
     #[serde(skip)]
@@ -192,6 +203,9 @@ pub struct Lineage {
     /// It was signed again only as a shortcut, together with a later decision. Only the statement keeps this.
     #[serde(skip)]
     pub is_superseded: bool,
+    /// In such a shortcut, how many versions lie between its own and that later one. Only the statement keeps this.
+    #[serde(skip)]
+    pub versions_skipped: u8,
     /// The decision was made urgently, but has a low urgent version so that unheard revocations stand. Only 0.2.0 makes
     /// such a decision, and only the statement keeps this.
     #[serde(skip)]
@@ -228,11 +242,16 @@ impl Lineage {
         let vector = |it: &Awareness| (it.through, it.signers.iter().map(entry).collect::<Vec<_>>());
         fields.put(AWARENESS, self.awareness.as_ref().map(vector));
         fields.put(DECISIONS_HEARD, self.decisions_heard.as_ref().map(vector));
+        if let Some(KnownUrgent { through, latest }) = &self.known_urgent {
+            fields.put(KNOWN_LATEST, Some(Vec::from_iter(latest.iter().map(|it| decision.0.wrapping_sub(it.0)))));
+            fields.put(KNOWN_THROUGH, (*through != Version::NONE).then(|| decision.0.wrapping_sub(through.0)));
+        }
         fields.put(URGENT_ISSUED, self.urgent_issued.map(|issued| decision.counter().wrapping_sub(issued.0)));
         fields.put(ATTESTED, self.is_attested.then_some(()));
         fields.put(NONE_YET, self.is_none_yet.then_some(()));
         fields.put(FIRST_STAGED, self.first_staged);
         fields.put(SUPERSEDED, self.is_superseded.then_some(()));
+        fields.put(VERSIONS_SKIPPED, Some(self.versions_skipped).filter(|count| *count > 0));
         fields.put(GIVES_WAY, self.gives_way.then_some(()));
     }
 
@@ -251,11 +270,16 @@ impl Lineage {
             |(through, signers): (_, Vec<_>)| Awareness { through, signers: signers.into_iter().map(entry).collect() };
         let (restates, awareness) = (fields.take(RESTATES)?, fields.take(AWARENESS)?.map(vector));
         let decisions_heard = fields.take(DECISIONS_HEARD)?.map(vector);
+        let below = |back: u64| Version(decision.0.wrapping_sub(back));
+        let through = fields.take(KNOWN_THROUGH)?.map_or(Version::NONE, below);
+        let known = |latest: Vec<_>| KnownUrgent { through, latest: latest.into_iter().map(below).collect() };
+        let known_urgent = fields.take(KNOWN_LATEST)?.map(known);
         let urgent_issued = fields.take(URGENT_ISSUED)?.map(|back| Timestamp(decision.counter().wrapping_sub(back)));
         let is_attested = fields.take::<()>(ATTESTED)?.is_some();
         let is_none_yet = fields.take::<()>(NONE_YET)?.is_some();
         let first_staged = fields.take(FIRST_STAGED)?;
         let is_superseded = fields.take::<()>(SUPERSEDED)?.is_some();
+        let versions_skipped = fields.take(VERSIONS_SKIPPED)?.unwrap_or_default();
         let gives_way = fields.take::<()>(GIVES_WAY)?.is_some();
         Ok(Self {
             replaces,
@@ -265,11 +289,13 @@ impl Lineage {
             postdated,
             awareness,
             decisions_heard,
+            known_urgent,
             urgent_issued,
             is_attested,
             is_none_yet,
             first_staged,
             is_superseded,
+            versions_skipped,
             gives_way,
         })
     }

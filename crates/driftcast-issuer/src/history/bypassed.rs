@@ -2,7 +2,7 @@
 //! a routine job, and a plain revocation of keys only makes the last decision again.
 
 use super::compaction::KEPT_SIDES;
-use super::{History, Lane, Mark, Source};
+use super::{History, Mark, Source};
 
 impl History {
     /// Comes before `next` is logged. It `overrules` if the operator has vouched for it against all that older keys signed.
@@ -26,21 +26,6 @@ impl History {
             sides.retain(|side| Some(side.id()) != winner);
             self.note_bypassed(sides);
         }
-    }
-
-    /// Before two replicas of a shared store merge, finds what a machine has signed without the store, and another has
-    /// replaced as forgotten after a restore. That operator cannot have read it, and only its signer's log shows so.
-    pub fn note_unread(&mut self, other: &Self) {
-        let unread = |signer: &Self, hearer: &Self| -> Vec<Mark> {
-            let is_replaced = |mark: &Mark| {
-                hearer.logged().any(|heir| {
-                    signer.marks.get(heir) != Some(&Source::Log) && heir.parents().any(|id| *id == mark.id())
-                })
-            };
-            let apart = signer.logged().filter(|mark| !Lane::Shared.has(mark.id().version));
-            apart.filter(|it| hearer.marks.get(it) == Some(&Source::Forgotten) && is_replaced(it)).cloned().collect()
-        };
-        self.note_bypassed([unread(self, other), unread(other, self)].concat());
     }
 
     pub fn note_bypassed(&mut self, losers: impl IntoIterator<Item = Mark>) {

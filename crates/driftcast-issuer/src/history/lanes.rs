@@ -1,14 +1,12 @@
 //! Which versions each signer may use, and how the machines of a shared store divide them before an outage.
 
 use driftcast_format::Version;
-use driftcast_format::statement::STAGED_STEP;
+use driftcast_format::statement::{LANE_PERIOD, STAGED_STEP};
 use serde::{Deserialize, Serialize};
 
 /// A machine that is cut off waits for its lane's next version, so each lane more would slow a revocation.
-const APART_LANES: u8 = 32;
-/// How many counters it takes for each lane to have one.
-const LANE_PERIOD: u64 = 2 * APART_LANES as u64;
-/// The same for the 16 release keys that a root can list.
+const APART_LANES: u8 = (LANE_PERIOD / 2) as u8;
+/// How many counters it takes for each of the 16 release keys that a root can list to have one.
 const SIGNER_PERIOD: u64 = LANE_PERIOD / 2;
 const _: () = assert!(STAGED_STEP.is_multiple_of(LANE_PERIOD), "a staged version must be in its signer's lane");
 

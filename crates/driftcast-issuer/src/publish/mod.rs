@@ -3,6 +3,7 @@
 pub mod advice;
 mod draft;
 pub mod guard;
+mod known_urgent;
 mod openers;
 mod overheard;
 pub(crate) mod panels;
@@ -33,7 +34,7 @@ use crate::replica::rollout_report::RolloutReport;
 use crate::replica::shelf::Shelf;
 use crate::replica::state::Entry;
 use crate::replica::status::{self, Conflict};
-use crate::replica::{authorship, awareness, signing, upkeep, void};
+use crate::replica::{authorship, awareness, hearing, signing, upkeep, void};
 use crate::{IssuerError, MAX_NAMES, Result};
 
 /// What a class held when a publication was asked for. The publication replaces that, and nothing later.
@@ -45,6 +46,8 @@ pub struct Start {
     store_time: Option<Timestamp>,
     is_blind: bool,
     may_have_leapt: bool,
+    /// A release under a replaced key, which a rebuilt issuer has heard and kept out of the history.
+    set_aside: Option<Release>,
     /// Whether a schedule's date asks for the publication, and no operator.
     is_for_date: bool,
 }
@@ -183,6 +186,7 @@ pub(crate) fn begin(machine: &Machine, class: &ClassName, began: Moment) -> Resu
         store_time: machine.store_time(),
         is_blind,
         may_have_leapt,
+        set_aside: hearing::set_aside(&ledger, class),
         is_for_date: false,
     })
 }
@@ -216,6 +220,9 @@ pub(crate) fn decide(
             && state.history(class).marks.contains_key(&Mark::from(&*publication.release))
         {
             return Ok(publication.clone());
+        }
+        if let Some(release) = start.set_aside.as_ref().filter(|_| decision.urgent) {
+            hearing::add(state, &machine.trust_of(state)?, release, Source::Stranger);
         }
         let ledger = machine.verify(state.clone())?;
         let come = surely_come(now, past);
@@ -486,6 +493,8 @@ fn basis(
     let overheard = overheard::marks(machine, ledger, class);
     lineage.replaces =
         overheard::parents_without(machine, ledger, class, &overheard, (version, urgent), now).or(lineage.replaces);
+    let parents = lineage.replaces.as_deref().unwrap_or_default();
+    lineage.known_urgent = known_urgent::of_next(machine, ledger, class, parents, (version, urgent));
     // Only the issuer overrules a revoked key by a routine release.
     let revoked_before = match is_urgent {
         _ if routine::is_delegates(&ledger.trust, key) => None,

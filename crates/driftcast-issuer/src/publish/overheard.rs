@@ -4,26 +4,30 @@
 use driftcast_format::statement::{DecisionId, Rank};
 use driftcast_format::{ClassName, Timestamp, Version};
 
-use crate::history::{History, Mark, Source};
+use crate::history::{History, Lane, Mark, Source};
 use crate::replica::ledger::Ledger;
 use crate::replica::machine::Machine;
 use crate::replica::state::{Class, Entry};
 
 /// The class's overheard releases that no decision has replaced, lowest first. A panel's class has none, since its
-/// approvers have seen them.
+/// approvers have seen them. Nor has an operator who overrules them.
 pub(super) fn marks<'a>(machine: &Machine, ledger: &'a Ledger, class: &ClassName) -> Vec<&'a Mark> {
     let history = ledger.state.history(class);
     let is_shared = machine.stores.remote.is_some() && ledger.trust.root().panel_of(class).is_none();
-    let heads = if is_shared { history.heads() } else { Vec::new() };
+    let heads = if is_shared && !machine.consent.overrule { history.heads() } else { Vec::new() };
     heads.into_iter().rev().filter(|head| is_overheard(machine, ledger, history, head)).collect()
 }
 
 /// One of an earlier epoch does not count, since a new root and a publication are the remedy for a thief's. Nor does one
-/// whose defeat the operator has accepted. Without the store, a restored machine cannot tell another machine's release
-/// from one that it has forgotten.
+/// whose defeat the operator has accepted. A restored machine takes every release of its key for one that it has forgotten,
+/// but it can have signed only in its own lane, or through the store. Without the store it cannot tell who did that.
 fn is_overheard(machine: &Machine, ledger: &Ledger, history: &History, mark: &Mark) -> bool {
     let source = history.marks[mark];
-    (source == Source::Stranger || (source == Source::Forgotten && machine.stores.is_cut_off))
+    let own_lanes = [Lane::Shared, Lane::Apart(ledger.state.lanes.of(machine.id()))];
+    let is_anothers_revocation =
+        history.has_only_overheard(mark) && !own_lanes.iter().any(|lane| lane.has(mark.id().version));
+    let may_be_anothers = machine.stores.is_cut_off || is_anothers_revocation;
+    (source == Source::Stranger || (source == Source::Forgotten && may_be_anothers))
         && mark.rank.version.epoch() == ledger.trust.epoch()
         && !history.accepted.contains(&mark.id())
 }

@@ -22,6 +22,8 @@ pub struct Consent {
     pub undo: Vec<Version>,
     /// Whether an urgent rollback or halt may also undo a revocation that this machine has not heard of.
     pub unheard: bool,
+    /// Whether an urgent release also answers for all that the store's machines have signed alone, and never delivered.
+    pub overrule: bool,
     /// What a published file was made from, and so what it may replace.
     pub origin: crate::Origin,
 }

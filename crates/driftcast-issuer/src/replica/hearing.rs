@@ -1,9 +1,9 @@
 //! How statements that were signed elsewhere join the state: from the fleet, or from a trust file.
 
-use driftcast_format::Version;
 use driftcast_format::statement::{
     DecisionId, HeartbeatBody, Release, ReleaseBody, ReleaseKey, Statement, Trust, TrustFile,
 };
+use driftcast_format::{ClassName, Version};
 
 use super::ledger::Ledger;
 use super::line::{Line, Record};
@@ -46,8 +46,12 @@ pub(crate) fn learn_from_fleet(
         let may_be_revoked =
             !is_delegates && state.restores.may_lack_anything() && overheard.any(|at| *at > release.version.epoch());
         if !is_upheld && (is_revoked || may_be_revoked) && (history.is_empty_or_ended_by_stranger() || is_spent()) {
+            let may_be_own = !is_revoked && history.marks.is_empty();
             if !release.retires || release.rollout.is_some() {
                 state.suspicions.note_leftover(&release.class);
+            }
+            if may_be_own {
+                state.suspicions.put_aside(release.class.clone(), Signed(release.statement().clone()));
             }
             continue;
         }
@@ -208,7 +212,13 @@ pub(crate) fn learn_from_file(state: &mut State, file: &TrustFile, keys: Keys<'_
     Ok(())
 }
 
-fn add(state: &mut State, trust: &Trust, release: &Release, source: Source) {
+/// The release that was [set aside](suspicion::Suspicions::put_aside), while its class has no history.
+pub(crate) fn set_aside(Ledger { state, trust, .. }: &Ledger, class: &ClassName) -> Option<Release> {
+    let signed = state.suspicions.set_aside.get(class).filter(|_| state.history(class).marks.is_empty())?;
+    trust.verify_release(&signed.0).ok().filter(|release| release.class == *class && !trust.upholds(release))
+}
+
+pub(crate) fn add(state: &mut State, trust: &Trust, release: &Release, source: Source) {
     let class = state.classes.entry(release.class.clone()).or_default();
     let (entry, mut heard) = (Entry::new(release, Files::new()), Class::default());
     heard.add(entry.clone(), source);

@@ -148,7 +148,7 @@ impl<'a> Repeater<'a> {
             let body = ReleaseBody { version, urgent: rank.urgent, repeats, lineage, ..(**own).clone() };
             let mut sign_both = || {
                 if let Some(shortcut) = &shortcut {
-                    records.push(self.repeat_shortcut(state, &ledger, shortcut, lowest)?);
+                    records.push(self.repeat_shortcut(state, &ledger, shortcut, (lowest, version))?);
                 }
                 self.repeat(state, &ledger.trust, (&ledger, Intent::Renewal(own)), &body, &entry.files)
             };
@@ -166,9 +166,11 @@ impl<'a> Repeater<'a> {
         state: &mut State,
         ledger: &Ledger,
         old: &Release,
-        version: Version,
+        (version, successor): (Version, Version),
     ) -> Result<Record> {
-        let lineage = Lineage { is_superseded: true, ..old.lineage.clone() };
+        // They are neighbours in one lane, whose period fits a byte.
+        let versions_skipped = (successor.0 - version.0 - 1) as u8;
+        let lineage = Lineage { is_superseded: true, versions_skipped, ..old.lineage.clone() };
         let body = ReleaseBody { version, repeats: Some(old.decision()), lineage, ..(**old).clone() };
         let (release, record) = self.sign_and_log(state, &ledger.trust, (ledger, Intent::Renewal(old)), &body)?;
         state.shortcuts.insert(&release);

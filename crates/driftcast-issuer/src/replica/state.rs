@@ -231,9 +231,6 @@ impl State {
                     other.unchecked.extend(logs.note_apart(&name, &mut known.history, &class.history));
                 }
                 strays::note_hidden(known, &class, || Trust::from_roots(statements(&merged.roots)).ok());
-                if stores.remote.is_some() {
-                    known.history.note_unread(&class.history);
-                }
                 known.merge(class);
             }
         }
@@ -306,6 +303,9 @@ impl State {
         self.heartbeat = Some(self.heartbeat).filter(|counter| counter.epoch() <= epoch).unwrap_or_default();
         self.shortcuts.drop_after(epoch);
         self.roll.drop_after(epoch);
+        self.suspicions
+            .set_aside
+            .retain(|class, _| self.classes.get(class).is_none_or(|it| it.history.marks.is_empty()));
         for class in self.classes.values_mut() {
             class.history.resolve_hashless();
             class.history.marks.retain(|Mark { rank, .. }, _| {

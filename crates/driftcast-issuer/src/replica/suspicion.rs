@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::ledger::Ledger;
 use super::line::Record;
 use super::rollout_report::{whole_digest, with_rollout};
-use super::state::State;
+use super::state::{Signed, State};
 use super::stores::Stores;
 use crate::history::{Digest, Mark, Source};
 
@@ -29,6 +29,9 @@ pub(crate) struct Suspicions {
     /// Classes that only a revoked key has been heard to sign. A device may hold one, or the thief may have made it up since.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub leftovers: BTreeSet<ClassName>,
+    /// The highest release of each of those whose key may only have been rotated. The class's next urgent release names it.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub set_aside: BTreeMap<ClassName, Signed>,
     /// The epochs whose roots came from the fleet, and not from a trust file, which would say whether each was a revocation.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub overheard_roots: BTreeSet<u32>,
@@ -72,6 +75,15 @@ impl Suspicions {
         self.leftovers.extend((self.leftovers.len() < MAX_CLASSES).then(|| class.clone()));
     }
 
+    /// Keeps a release of a leftover class out of the history, where a class that a thief made up would raise an alarm.
+    pub fn put_aside(&mut self, class: ClassName, release: Signed) {
+        let rank = |it: &Signed| (it.0.head().version, it.0.to_bytes());
+        if self.leftovers.contains(&class) && self.set_aside.get(&class).is_none_or(|held| rank(held) < rank(&release))
+        {
+            self.set_aside.insert(class, release);
+        }
+    }
+
     /// A thief can fill the list, and must not stop a retirement by that.
     pub fn may_be_leftover(&self, class: &ClassName) -> bool {
         self.leftovers.contains(class) || self.leftovers.len() >= MAX_CLASSES
@@ -83,6 +95,7 @@ impl Suspicions {
         self.suspects.extend(other.suspects);
         self.late_classes.extend(other.late_classes);
         self.leftovers.extend(other.leftovers);
+        other.set_aside.into_iter().for_each(|(class, release)| self.put_aside(class, release));
         self.overheard_roots.extend(other.overheard_roots);
         self.joined = self.joined.max(other.joined);
         differ

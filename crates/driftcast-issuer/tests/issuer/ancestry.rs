@@ -59,10 +59,11 @@ fn a_page_that_is_unreadable_or_lost_invents_no_conflict_and_stops_no_publicatio
 }
 
 #[test]
-fn an_unreadable_page_only_puts_off_the_alarm_for_a_revocation_that_was_made_apart() {
-    for is_found_by_first in [true, false] {
+fn an_unreadable_page_only_puts_off_the_alarm_for_a_routine_release_that_was_made_apart() {
+    for (is_urgent, is_found_by_first) in [(true, true), (true, false), (false, true), (false, false)] {
         let ([first, second], bucket) = pair();
-        let apart = second.issuer.without_store().publish(&class("list"), noise(0, 20), true, second.tick()).unwrap();
+        let apart =
+            second.issuer.without_store().publish(&class("list"), noise(0, 20), is_urgent, second.tick()).unwrap();
         first.clock.set(second.tick());
         publish_routinely(&first, 2);
         first.publish_urgent("list", &noise(0, 30));
@@ -71,8 +72,9 @@ fn an_unreadable_page_only_puts_off_the_alarm_for_a_revocation_that_was_made_apa
         // It only reaches the floor at first, and the bucket has moved on when it is written there.
         returning.begin(&class("list")).unwrap();
         publish_routinely(&first, 1);
-        assert_eq!(conflict(&returning), None);
-        assert!(matches!(returning.examine(), Err(IssuerError::Unavailable { .. })));
+        // The later statements show by themselves that they lack a revocation.
+        assert_eq!(conflict(&returning).is_some(), is_urgent);
+        assert!(is_urgent || matches!(returning.examine(), Err(IssuerError::Unavailable { .. })));
 
         let finder = if is_found_by_first { &first.issuer } else { &second.issuer };
         finder.examine().unwrap();

@@ -142,14 +142,15 @@ fn a_revocation_that_was_only_overheard_ends_in_a_conflict_and_keeps_no_other_fr
 fn a_machine_that_has_lost_its_floor_does_not_take_a_revocation_from_an_outage_for_a_forgotten_one() {
     let [v1, heard, own] = versions();
     let ([first, second], _) = pair(&v1);
+    let (first, second) = (first.named("A"), second.named("B"));
     let overheard = in_outage(&second, &heard, true, 0);
     first.disk.remove_tree(&first.paths.floor);
     first.issuer.adopt(&first.trust(), std::slice::from_ref(&overheard), None).unwrap();
     first.clock.set(second.tick());
     let sent = first.publish_urgent("list", &own);
-    assert!(sent.may_follow(&overheard));
+    assert!(sent.may_follow(&overheard) && sent.overlooks(&overheard));
     second.issuer.without_store().adopt(&first.trust(), &[sent], None).unwrap();
-    for rig in [&second, &first] {
+    for rig in [&first, &second, &first] {
         assert_eq!(conflict(rig).map(|it| it.losers[0].version), Some(overheard.version));
     }
     first.publish_urgent("list", &v1);

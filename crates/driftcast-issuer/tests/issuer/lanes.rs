@@ -8,7 +8,7 @@ use driftcast_core::Version;
 use driftcast_issuer::{Issuer, Joining};
 use driftcast_store::FakeDisk;
 
-fn join(first: &Rig, buckets: &FakeDisk, name: &str) -> Issuer {
+pub fn join(first: &Rig, buckets: &FakeDisk, name: &str) -> Issuer {
     let (disk, joining) = (FakeDisk::new(0), Joining::Sharing(bucket::at(buckets, "/bucket")));
     let issuer = Issuer::join(Arc::new(disk.clone()), &first.paths, joining, &first.trust().into(), &[]).unwrap();
     disk.restore(&first.disk.snapshot(&first.paths.keys()));

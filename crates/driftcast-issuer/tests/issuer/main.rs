@@ -18,6 +18,7 @@ mod losses;
 mod mesh;
 mod moves;
 mod opa;
+mod outages;
 mod publishing;
 mod recovery;
 mod rollbacks;

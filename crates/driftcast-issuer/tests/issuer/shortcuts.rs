@@ -4,7 +4,8 @@ use driftcast_core::statement::Release;
 use driftcast_issuer::{Change, Revocation, Standing};
 use driftcast_store::FakeDisk;
 
-use crate::support::{Rig, noise};
+use crate::support::station::Station;
+use crate::support::{Rig, class, noise};
 
 fn sent(rig: &Rig) -> Vec<Release> {
     let (parcel, trust) = (rig.issuer.export().unwrap(), rig.trust());
@@ -27,6 +28,21 @@ fn a_shortcut_outlives_rotations_and_routine_releases_until_the_next_revocation(
     }
     rig.publish_urgent("list", &noise(4, 100));
     assert_eq!((rig.rotate(&Change::default()).resigned.len(), sent(&rig).len()), (1, 1));
+}
+
+#[test]
+fn a_device_that_hears_only_a_shortcut_gives_the_true_version_of_its_successor() {
+    let [shared, _] = Rig::new(1).share(&FakeDisk::new(0));
+    for rig in [Rig::new(1), shared] {
+        rig.publish_urgent("list", &noise(1, 100));
+        rig.publish("list", &noise(2, 100));
+        rig.rotate(&Change::default());
+        let [newest, _] = &sent(&rig)[..] else { panic!("no shortcut") };
+        let (mut parcel, mut truck) = (rig.issuer.export().unwrap(), Station::device(&rig.trust()));
+        parcel.statements.retain(|statement| statement != newest.statement());
+        truck.import(parcel);
+        assert_eq!(truck.node.status(truck.now).classes[&class("list")].newest_version, Some(newest.version));
+    }
 }
 
 #[test]

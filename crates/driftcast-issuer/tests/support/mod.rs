@@ -86,6 +86,13 @@ impl Rig {
         [first, second]
     }
 
+    /// The machine with a name, and so with a lane of its own in a bucket.
+    pub fn named(self, name: &str) -> Self {
+        let named = Self { issuer: self.issuer.clone().on_machine(name), ..self };
+        named.issuer.claim_lane().unwrap();
+        named
+    }
+
     fn beside(&self, disk: FakeDisk, issuer: Issuer) -> Self {
         let rng = RefCell::new(self.rng.borrow_mut().fork());
         Self { disk, paths: self.paths.clone(), issuer, clock: self.clock.clone(), rng }

@@ -263,6 +263,13 @@ fn a_truck_that_sleeps_through_a_date_activates_the_bundle_unless_it_has_heard_a
 }
 
 #[test]
+fn a_rebuilt_issuers_remedy_names_the_release_that_it_had_set_aside() {
+    // The other machine lacks the revocation, so its rotation leaves the class behind.
+    let outage = [Share, Connect { site: 0, reach: Reach::Out }, PUBLISH, Meet(ISSUER, Who::Device(2))];
+    holds(&[&outage[..], &[Rotate { site: 1 }, Rebuild { site: 0, from_old_trust: true }]].concat());
+}
+
+#[test]
 fn a_second_urgent_publication_ends_the_conflict_with_a_release_that_a_rebuilt_issuer_had_set_aside() {
     let outage = [Share, Connect { site: 0, reach: Reach::Out }, PUBLISH, MEET, Rotate { site: 1 }];
     let rebuild = [Rebuild { site: 0, from_old_trust: true }, Meet(ISSUER, Who::Site(1)), MEET];

@@ -3,7 +3,6 @@
 use std::io::Write;
 
 use driftcast_lab::explore::explore;
-use driftcast_lab::explore::history::{self, Reach, Step, Who};
 use driftcast_lab::liar::{Arena, scripted};
 use driftcast_lab::scenario::{Behaviour, HostileSpec, LinkSpec};
 use driftcast_lab::sim::Rig;
@@ -77,19 +76,4 @@ fn a_restored_device_waits_while_its_clock_and_the_issuers_are_a_day_slow() {
 #[test]
 fn a_moment_of_full_disk_costs_a_contact_seconds() {
     expect_explorer_failure(12_000_016, "pair");
-}
-
-#[test]
-fn a_rebuilt_issuers_remedy_conflicts_with_a_release_that_it_had_set_aside() {
-    let failure = history::check(&[
-        Step::Share,
-        Step::Connect { site: 0, reach: Reach::Out },
-        Step::Publish { site: 0, class: 0, urgent: true, again: false },
-        Step::Meet(Who::Site(0), Who::Device(2)),
-        // The other machine lacks the revocation, so its rotation leaves the class behind.
-        Step::Rotate { site: 1 },
-        Step::Rebuild { site: 0, from_old_trust: true },
-    ]);
-    assert!(failure.iter().all(|it| it.kind == "convergence"), "{failure:?}");
-    expect_failure("the rebuilt issuer's remedy", failure.map(|it| it.to_string()));
 }

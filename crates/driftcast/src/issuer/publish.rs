@@ -315,6 +315,11 @@ pub struct PublishArgs {
     #[arg(long, value_name = "VERSION", value_delimiter = ',')]
     if_version: Vec<u64>,
 
+    /// Vouch that the file replaces whatever was signed without the bucket and will never reach it, as on a machine that is
+    /// lost. Devices that had such a revocation are then no longer disputed
+    #[arg(long, requires = "urgent")]
+    overrule: bool,
+
     /// Sign the content of a gzip file, and not the file itself
     #[arg(long)]
     decompress: bool,
@@ -336,7 +341,7 @@ impl PublishArgs {
     pub fn run(mut self) -> Result<()> {
         self.decision.needs_store = !self.if_version.is_empty();
         let origin = super::get::origin(&self.if_version);
-        let consent = Consent { origin, unheard: self.decision.unheard, ..Consent::default() };
+        let consent = Consent { origin, unheard: self.decision.unheard, overrule: self.overrule, ..Consent::default() };
         self.decision.with_issuer(consent, |issuer| self.publish(issuer))
     }
 
@@ -413,7 +418,8 @@ fn announce(publication: Publication) -> Record {
         Follows::Heard(version) => eprintln!("note: this replaces version {version}, which was signed elsewhere"),
         Follows::Overheard(version) => eprintln!(
             "warning: this conflicts with version {version}, which was signed elsewhere and is not in the log. If another \
-             machine published that, publish a file with both changes once the log has it"
+             machine published that, publish a file with both changes once the log has it, or with --overrule if it \
+             never will"
         ),
         Follows::Conflict(conflict) => {
             eprintln!("note: this settles a conflict: {}", status::contenders(&conflict))

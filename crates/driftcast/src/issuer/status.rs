@@ -310,7 +310,7 @@ fn describe_restore(status: &Status) -> Option<String> {
 fn describe_leftovers(status: &Status) -> Option<String> {
     (!status.leftovers.is_empty()).then(|| {
         format!(
-            "devices may still hold these classes, which a revoked key signed: {}. If `driftcast device status` on any \
+            "devices may still hold these classes, which a replaced key signed: {}. If `driftcast device status` on any \
              device shows one, retire it or publish it, with --urgent",
             list(&status.leftovers)
         )

@@ -33,9 +33,13 @@ impl GivenUp {
 
 /// Whether `active` has another bundle and another revocation than `earlier`, whose keys it has not overruled.
 fn may_lack(active: &Release, earlier: &Release) -> bool {
+    let urgent = earlier.place().urgent();
+    // Two machines that share a lane can give two revocations one version.
+    let are_twins = active.is_urgent_decision() && earlier.is_urgent_decision();
     !active.retires
         && active.place().rank.content != earlier.place().rank.content
-        && ![Version::NONE, active.place().urgent()].contains(&earlier.place().urgent())
+        && urgent != Version::NONE
+        && (urgent != active.place().urgent() || are_twins)
         && !active.has_revoked(earlier.version.epoch())
 }
 
@@ -44,7 +48,7 @@ fn shows_no_word(active: &Release, earlier: &Release, trust: &Trust) -> bool {
     // Only while a signer has a listed key does every release hand on what was heard of it. The issuer always has one.
     let is_listed = trust.upholds(earlier) || trust.signer_of(earlier).is_some_and(|key| !key.is_delegated());
     let should_tell = active.lineage.awareness.is_some() && earlier.lineage.awareness.is_some() && is_listed;
-    active.place().unseen().any(|spot| spot.has(earlier.place().urgent()))
+    active.place().has_missed(earlier.place().urgent())
         || (should_tell && Subject::Revocations.is_unaware(trust, active, earlier))
 }
 

@@ -126,8 +126,9 @@ impl Class {
         let speaker = Speaker { epoch: release.version.epoch(), release_key: Some(release.statement().head().signer) };
         let rollout = release.staged().map(|staged| staged.version).zip(release.rollout_terms().cloned());
         self.heard.record.raise_released(release.version, rollout);
-        // A shortcut that was signed again shows that a later version exists.
-        let version = Version(release.version.0.saturating_add(release.lineage.is_superseded.into()));
+        // A shortcut that was signed again gives the version of the release that was signed with it.
+        let ahead = if release.lineage.is_superseded { 1 + u64::from(release.lineage.versions_skipped) } else { 0 };
+        let version = Version(release.version.0.saturating_add(ahead));
         self.claim(speaker, Claim { version, urgent: Version::NONE }, trust);
         self.note_revocation(release);
         self.note_if_given_up(release, trust);

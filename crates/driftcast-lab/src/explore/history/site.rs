@@ -15,7 +15,7 @@ use driftcast_store::{Disk, Store};
 
 use super::bucket::{Bucket, Port};
 use super::machine::{Backup, Machine};
-use super::oracle::{Known, Oracle, require};
+use super::oracle::{Known, Oracle, Publication, require};
 use super::records::Records;
 use super::{CLASSES, DELEGATED_CLASS, Level, Parts};
 use crate::locked;
@@ -278,6 +278,19 @@ impl Site {
     ) -> Result<()> {
         let content = if bundle.is_empty() { Content::Nothing } else { Content::Bundle(bundle) };
         self.order(class, (content, urgent), true_ms, oracle).map(drop)
+    }
+
+    /// Publishes urgently, and overrules only if a revocation that was signed without the bucket has never reached the log.
+    pub fn remedy(&mut self, class: &ClassName, bundle: Bytes, true_ms: i64, oracle: &mut Oracle) -> Result<()> {
+        let logged = self.records().logged;
+        let is_lost = |Publication { release, .. }: &Publication| {
+            (&release.class, release.urgent) == (class, release.version)
+                && release.lineage.known_urgent.is_some()
+                && !release.version.counter().is_multiple_of(2)
+                && !logged.contains(&(class.clone(), release.version))
+        };
+        let consent = Consent { overrule: oracle.publications.iter().any(is_lost), ..Consent::default() };
+        self.order_with(class, (Content::Bundle(bundle), true), consent, true_ms, oracle).map(drop)
     }
 
     /// Returns whether the order was acknowledged.

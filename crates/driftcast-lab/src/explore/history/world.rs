@@ -461,7 +461,7 @@ impl World {
         let first = self.oracle.publications.len();
         let Some(mut site) = self.sites[0].take() else { return Ok(first) };
         for number in 0..CLASSES.len() {
-            site.publish(&class(number)?, (self.new_bundle(), true), self.true_ms, &mut self.oracle)?;
+            site.remedy(&class(number)?, self.new_bundle(), self.true_ms, &mut self.oracle)?;
         }
         self.sites[0] = Some(site);
         require(self.oracle.publications.len() == first + CLASSES.len(), "convergence", || {
