@@ -103,11 +103,22 @@ Narrower rules would fault a right product:
 
 The three kept records of real runs have true disputes, and still pass. None has a halt, so the rules for halts rest on reading the issuer and on made-up records.
 
+### A third reading
+
+Two of those narrower excuses were still too wide, and one check was missing. The checker passed five doctored records that it now catches.
+
+| Check | It passed | It now requires |
+|---|---|---|
+| A dispute on the newest version | a false one, if a machine that had forgotten the revocation gave another bundle the same version. It looked the shown release up by version alone | that the bundle with the device's own hash was made apart from the revocation |
+| An urgent halt is refused for a silent machine | that refusal during any fault of either machine, even a flood on the other's radio or a pause of the refuser's own daemon | that the other machine's daemon was down, paused, on a full disk or without the bucket, within the 15 s for which a request can hang |
+| `only_the_gone_are_silent`, which is new | any number of silent ids, since the operator dismisses them by path | no more ids than directories were replaced |
+
+The named revocation is still looked up by version alone. A device gives only that number, so it is right if either bundle was made apart.
+
 ### Still open
 
-The same reader found these, which are unchanged:
+The second reader also found these, which are unchanged:
 
-- `Office.status` in `bench/checker` dismisses silent machines by their path, so it would also hide an id that the issuer had left on the roll by mistake.
 - `merge_tests::work_apart` accepts any `Unreviewed` refusal.
 - The history explorer accepts any `Undoes`, `NoVersion`, `NoCopy` or `Ambiguous` refusal of a rollback.
 - In `tests/record/check.py`, `made_up` excuses C4 for a class's whole run, M6 lets a delegated `dis` head go back within an epoch, and B3 skips faked clocks.

@@ -39,6 +39,8 @@ CLOCK_STEP_S = 1.0
 TAP_LAG_S = 2.0
 # How long a publication without the bucket waits for a neighbour to take it.
 NEIGHBOUR_S = 30
+# A daemon gives up on a request to the bucket, and so answers again, within this time.
+RECONNECT_S = 15
 # Clocks that differ by more than this disagree.
 SKEW_S = 60
 ISSUERS = (ISSUER, STANDBY)
@@ -48,6 +50,8 @@ LOSE_BUDGET = ("wipe", "wipe_all", *RESTORES)
 # After these a device's disks no longer show what it had.
 FORGET = ("wipe_all", "restore_without_floor", "restore_with_floor")
 LOSE_FLOOR = (*FORGET, "lose_floor")
+# During these a running daemon may not answer a roll call.
+SILENCERS = ("pause", "full_disk")
 # After these a device may not remember how its clock has moved.
 LOSE_CLOCK = (*FORGET, "full_disk")
 
@@ -303,7 +307,9 @@ def is_rightly_disputed(history: History, read: Event) -> bool:
     # A command that was killed, or met a fault, may have committed. A device may hear of it before it returns.
     named = history.published_as(read | {"version": read["missing_urgent"]})
     made = (one for one in named if is_urgent(one) and one["t0"] < read["t1"] and not is_refused(one))
-    return any(may_be_apart(shown, urgent) for urgent in made for shown in history.published_as(read))
+    # Two machines that are apart can give two bundles one version, and only the one that the device runs counts.
+    running = [one for one in history.published_as(read) if read["sha"] in (one["sha"], one.get("offers"))]
+    return any(may_be_apart(shown, urgent) for urgent in made for shown in running)
 
 
 def honest_version(history: History) -> Faults:
@@ -506,6 +512,16 @@ def publications_stand(history: History) -> Faults:
         own = (out for out in outages if out["kind"] == "fault" or out["node"] == publish["node"])
         return any(out["t0"] < publish["t1"] and publish["t0"] < out["t1"] for out in own)
 
+    def may_be_silent(publish: Event) -> bool:
+        """Whether the other machine's daemon was stopped, held up or without the bucket during the command, or just before it."""
+        other = next(node for node in ISSUERS if node != publish["node"])
+        held_up = [one for one in faults if one["node"] == other and one["name"] in SILENCERS]
+        cut_off = [one for one in outages if one["kind"] == "fault" or one["node"] == other]
+        starts = [one["t1"] for one in history.of["ready"] if one["node"] == other]
+        stops = (one for one in history.of["stopped"] if one["node"] == other)
+        down = [one | {"t1": min((at for at in starts if one["t0"] < at), default=math.inf)} for one in stops]
+        return any(one["t0"] < publish["t1"] and publish["t0"] < one["t1"] + RECONNECT_S for one in held_up + cut_off + down)
+
     def is_undated(one: Event, publish: Event) -> bool:
         """Whether a fault may have kept `one` from dating its commit, or `publish` from reading the bucket's clock."""
         tries = [
@@ -585,7 +601,9 @@ def publications_stand(history: History) -> Faults:
             MISSED_EPOCH: is_doubted and history.doubts.may_have_missed_epoch(publish),
             UNDECIDED: is_doubted and history.doubts.may_be_undecided(publish),
             NO_BUCKET: is_halted and "--without-store" in publish["flags"],
-            SILENT: is_halted and history.knowledge.has_bucket and (bool(during) or history.doubts.may_await_former_self(publish)),
+            SILENT: is_halted
+            and history.knowledge.has_bucket
+            and ((bool(during) and may_be_silent(publish)) or history.doubts.may_await_former_self(publish)),
             OTHER_SIGNER: is_halted and history.doubts.may_have_missed_rotation(publish),
             IN_DOUBT: "begun_by" in publish,
             NO_STORE: BUCKET in history.knowledge.places(publish)
@@ -603,6 +621,16 @@ def publications_stand(history: History) -> Faults:
             yield "the reply has another hash", publish
         if publish["code"] == 0 and is_unvouched_halt(publish) and "--without-store" in publish["flags"]:
             yield "an urgent halt without the bucket had no --unheard", publish
+
+
+def only_the_gone_are_silent(history: History) -> Faults:
+    """The operator dismisses each silent id that has its own machine's path. Only a directory that was replaced may leave one."""
+    for node, dismissals in group(history.of["dismissed"], "node").items():
+        gone: set[str] = set()
+        for dismissal in dismissals:
+            gone.update(dismissal["ids"])
+            if len(gone) > sum(one["node"] == node and one["t0"] < dismissal["t1"] for one in history.doubts.replacements):
+                yield "more ids were silent than directories replaced", dismissal
 
 
 def jobs_wait_for_review(history: History) -> Faults:
@@ -678,6 +706,7 @@ CLAIMS: list[Claim] = [
     nothing_crashes,
     no_version_signed_twice,
     publications_stand,
+    only_the_gone_are_silent,
     jobs_wait_for_review,
     honest_delivery,
     issuer_ignores_fleet,

@@ -113,9 +113,12 @@ def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     one, two = ({"sha": sha, "version": top + step} for step, sha in enumerate((NOBODYS, SOMEBODYS)))
     made = [release | one, release | two, at(1, urgent | one)]
     second, amnesia = at(3, urgent | two), [at(2, damage | {"node": node, "cls": None}) for node in (urgent["node"], BUCKET)]
-    # The dispute names a forebear, a successor, one that has not begun and one that was refused. The last is of an unknown version.
+    twin = {"sha": "2" * 64, "version": two["version"]}
+    # The dispute names a forebear, also if a machine that had forgotten it gave another bundle the shown version. Or it names
+    # a successor, one that has not begun or one that was refused. The last is of an unknown version.
     for shown, named, story in (
         (two, one, [second]),
+        (two, one, [second, *(at(3.5, lost) for lost in amnesia), release | twin, at(3.7, urgent | twin)]),
         (one, two, [second]),
         (one, two, [*amnesia, at(5, second)]),
         (one, two, [*amnesia, second | {"code": 1, "version": None, "error": OVERTAKEN}]),
@@ -200,6 +203,13 @@ def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     for cause in (NO_BUCKET, SILENT, RESTORED, OTHER_SIGNER):
         halted = {"verb": "rollback", "offers": None, "flags": ["--urgent"], "error": f"{cause}, {MAY_LACK}. An urgent {MAY_UNDO}"}
         yield claims.publications_stand, "refused", [*recovery, at(6, refused | halted)]
+    # It blames a silent machine during a fault that hurts only its own, or only the other's radio.
+    colleague = next(node for node in ISSUERS if node != refused["node"])
+    blaming = at(100, refused | halted | {"error": f"{SILENT}, {MAY_LACK}. An urgent {MAY_UNDO}"})
+    running = at(0, ready | {"node": colleague})
+    for node, name in ((refused["node"], "pause"), (colleague, "flood"), (colleague, "cut_off")):
+        yield claims.publications_stand, "refused", [*recovery, running, at(100, upgrade | {"node": node, "name": name}), blaming]
+    yield claims.only_the_gone_are_silent, "more ids", [at(1, no_floor | {"kind": "dismissed", "ids": ids})]
     # The refusal names what `revoke` signed, which the issuer either cannot have forgotten or has reviewed.
     original = at(0, accepted | {"flags": [], "sha": "2" * 64})
     repeat = [at(0, first), original, release | {"version": 90 << 40, "sha": original["sha"]}]
