@@ -1,5 +1,6 @@
 //! The small value types that name things and tell the time.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::Add;
 use std::str::FromStr;
@@ -39,6 +40,11 @@ impl ClassName {
     /// The class that carries the urgent changes of a list with this name. It is `None` if no list can have the name.
     pub fn urgent_part(&self) -> Option<Self> {
         format!("{self}{URGENT_PART}").parse().ok()
+    }
+
+    /// Whether a device that takes `names` takes this class. Taking a list is taking both of its classes.
+    pub fn is_among(&self, names: &BTreeSet<Self>) -> bool {
+        names.contains(self) || self.list_of().is_some_and(|list| names.contains(&list))
     }
 
     /// The list whose urgent changes this class carries, if it is such a class.

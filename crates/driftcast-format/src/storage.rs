@@ -5,6 +5,7 @@ use std::io::Read;
 use std::ops::Range;
 
 use bytes::Bytes;
+use sha2::{Digest, Sha256};
 
 use crate::memo;
 use crate::payload::PayloadId;
@@ -114,7 +115,7 @@ pub trait Storage: Send + Sync {
     /// Succeeds if the object is absent.
     fn remove(&self, key: &Key) -> Result<(), StorageError>;
 
-    /// The whole of a class's active bundle.
+    /// The whole file of a class's active bundle. See [`crate::statement::ReleaseBody::within`].
     fn read_active(&self, class: &ClassName) -> Result<Bytes, StorageError>;
 
     /// As [`Self::open`], for a class's active bundle.
@@ -142,6 +143,7 @@ pub trait Storage: Send + Sync {
     /// Raises the floor and makes the bundle active, keeping its own copy of the release statement.
     /// A release that retires its class removes the bundle instead, and then reads as an empty one.
     /// A version below the floor is refused; the floor's own version is a repair.
+    /// A bundle that [appends](VerifiedBundle::appends_to) is added to the end of the active file.
     /// After an error, readers still see the old bundle.
     fn activate(&self, bundle: &VerifiedBundle) -> Result<(), StorageError>;
 
@@ -192,19 +194,45 @@ pub struct VerifiedBundle {
     release: Release,
     /// `None` if they have been written to the class's [`Draft::Bundle`].
     bytes: Option<Bytes>,
+    /// Set if `bytes` are only what follows the bundle of this release. With it is the state of the whole bundle's hash.
+    appended: Option<Box<(Release, Sha256)>>,
 }
 
 impl VerifiedBundle {
     /// `None` unless the bytes are the release's bundle.
     pub fn check(release: Release, bytes: Bytes) -> Option<Self> {
-        (bytes.len() as u64 == release.len && memo::sha256(&bytes) == release.sha256)
-            .then_some(Self { release, bytes: Some(bytes) })
+        (bytes.len() as u64 == release.len && memo::sha256(&bytes) == release.sha256).then_some(Self {
+            release,
+            bytes: Some(bytes),
+            appended: None,
+        })
+    }
+
+    /// `None` unless the bundle of `base`, which `hashed` has been given, and then `added` are the release's bundle.
+    #[doc(hidden)]
+    pub fn appending(release: Release, base: &Release, hashed: Sha256, added: Bytes) -> Option<Self> {
+        let whole = hashed.clone().chain_update(&added);
+        let is_signed = hashed.finalize() == base.sha256
+            && whole.clone().finalize() == release.sha256
+            && base.len + added.len() as u64 == release.len;
+        is_signed.then(|| Self { release, bytes: Some(added), appended: Some((base.clone(), whole).into()) })
+    }
+
+    /// The release whose bundle is the start of this one, if [`Self::bytes`] are only the rest.
+    pub fn appends_to(&self) -> Option<&Release> {
+        self.appended.as_deref().map(|(base, _)| base)
+    }
+
+    /// The state of its hash, from which the next bundle that appends is checked.
+    #[doc(hidden)]
+    pub fn hashed(&self) -> Option<&Sha256> {
+        self.appended.as_deref().map(|(_, whole)| whole)
     }
 
     /// `sha256` is that of the release's length of bytes, as they were written to the draft.
     #[doc(hidden)]
     pub fn drafted(release: Release, sha256: [u8; 32]) -> Option<Self> {
-        (sha256 == release.sha256).then_some(Self { release, bytes: None })
+        (sha256 == release.sha256).then_some(Self { release, bytes: None, appended: None })
     }
 
     /// Call it once the bytes have been written to the draft.
@@ -223,7 +251,7 @@ impl VerifiedBundle {
         &self.release
     }
 
-    /// The bundle, or nothing if it [is drafted](Self::is_drafted).
+    /// The bundle, or what it [appends](Self::appends_to), or nothing if it [is drafted](Self::is_drafted).
     pub fn bytes(&self) -> &Bytes {
         static NONE: Bytes = Bytes::new();
         self.bytes.as_ref().unwrap_or(&NONE)

@@ -11,7 +11,7 @@ use driftcast_format::storage::{Key, Recovered, Storage};
 
 use crate::cache::read_cache;
 use crate::copies::{Found, Making};
-use crate::disk::{Disk, Entry, if_present, if_syncable, parent, temp_path};
+use crate::disk::{Access, Disk, Entry, if_present, if_syncable, parent, temp_path};
 use crate::error::{StoreError, cannot};
 use crate::floor::{FloorRecord, Mark};
 use crate::open::copy_roots;
@@ -31,7 +31,12 @@ impl Store {
     ) -> Result<Recovered, StoreError> {
         let mut floor = locked(&self.state).floor.clone();
         let (mut recovered, rest) = read_cache(&self.disk, &self.paths, trust, &floor, files, patience);
+        let saved = floor.clone();
         self.learn_from_data(&mut floor, &recovered, files);
+        let has_grown = |release: &Release| release.is_list && saved.mark(&release.class) != floor.mark(&release.class);
+        if floor != saved {
+            floor.releases(&recovered.trust).filter(has_grown).for_each(|release| self.make_durable(&release));
+        }
         recovered.floor = floor.to_floor(&recovered.trust);
         let mut state = locked(&self.state);
         state.floor = floor.clone();
@@ -105,11 +110,12 @@ impl Store {
             // A trust file may list a higher version that only repeats what was decided before this bundle.
             let outranks = |minimum: &Mark| floor.mark(class).is_none() && minimum.decision() < release.decision();
             let is_ahead = floor.bound(class).is_none_or(|bound| follows(bound) || outranks(bound));
-            let has_its_length =
-                || files.iter().any(|(listed, entry)| *listed == path && entry.len_bytes == release.len);
+            let len_bytes = files.iter().find(|(listed, _)| *listed == path).map(|(_, entry)| entry.len_bytes);
+            let has_its_length = || len_bytes.is_some_and(|len_bytes| release.fits(len_bytes));
             // A file that cannot be read is judged by its length.
             let is_not_the_floors = || floor.bound(class).is_none_or(|bound| bound.len_bytes() != Some(release.len));
-            let has_its_bytes = || examine(&self.disk, &path, release).unwrap_or_else(|_| is_not_the_floors());
+            let is_it_by_length = || len_bytes == Some(release.len) && is_not_the_floors();
+            let has_its_bytes = || examine(&self.disk, &path, release).unwrap_or_else(|_| is_it_by_length());
             if release.retires || !is_ahead || !has_its_length() || !has_its_bytes() {
                 continue;
             }
@@ -132,6 +138,26 @@ impl Store {
             } else {
                 floor.require(release);
             }
+        }
+    }
+
+    /// Copies a list whose last addition the floor had yet to commit. The sync of that addition may have failed, and then no
+    /// later sync writes it. Without room for a copy, a sync is the best that can be done.
+    fn make_durable(&self, release: &Release) {
+        let (disk, active) = (&self.disk, self.paths.active(&release.class));
+        let copy = temp_path(&self.paths.staged(&release.class));
+        let replace = || {
+            disk.write(&copy, Default::default(), Access::Public)?;
+            disk.open(&active)?.pieces().try_for_each(|piece| disk.append(&copy, piece?))?;
+            disk.sync_file(&copy)?;
+            if !examine(disk, &copy, release)? {
+                return Err(io::ErrorKind::InvalidData.into());
+            }
+            disk.rename(&copy, &active)?;
+            disk.sync_dir(parent(&active))
+        };
+        if replace().is_err() {
+            let _ = (disk.remove(&copy), disk.sync_file(&active));
         }
     }
 
@@ -194,7 +220,7 @@ impl Store {
     fn recover_class(&self, release: &Release, files: &[(PathBuf, Entry)]) -> Result<io::Result<bool>, StoreError> {
         let (staged, active) = (self.paths.staged(&release.class), self.paths.active(&release.class));
         let look_at = |path: &Path| {
-            let has_its_length = files.iter().any(|(listed, entry)| listed == path && entry.len_bytes == release.len);
+            let has_its_length = files.iter().any(|(listed, entry)| listed == path && release.fits(entry.len_bytes));
             if has_its_length || release.retires { examine(&self.disk, path, release) } else { Ok(false) }
         };
         let in_active = look_at(&active);
@@ -247,7 +273,7 @@ fn is_proven_by_its_bytes(staged: &Release, bound: Option<&Release>, cached: &[R
 
 /// Whether the file holds exactly the bundle of `release`, unless it cannot be read. A retirement needs no file.
 pub(crate) fn examine(disk: &dyn Disk, path: &Path, release: &Release) -> io::Result<bool> {
-    let hash = || if_present(disk.open(path))?.map(|file| file.sha256()).transpose();
+    let hash = || if_present(disk.open(path))?.map(|file| release.within(file).sha256()).transpose();
     Ok(release.retires || patiently(hash)? == Some(release.sha256))
 }
 

@@ -198,6 +198,9 @@ impl Store {
 
         let mut raised = state.floor.clone();
         raised.raise(release);
+        if let Some(base) = bundle.appends_to() {
+            return self.commit_addition(state, raised, base, bundle);
+        }
         // A key rotation gives the same bytes a new version, which needs no second copy.
         let in_place = release.retires
             || !bundle.is_drafted()
@@ -224,6 +227,31 @@ impl Store {
         // Readers see the bundle now, and recovery would redo the rename, so this is success even
         // if the sync fails. The next activation insists on it.
         let _ = disk.sync_dir_if_changed(&paths.active_dir());
+        Ok(())
+    }
+
+    /// Adds to a list's active file, and raises the floor once that is durable. Readers go by the length that the floor
+    /// gives, so they see all of the addition or none.
+    fn commit_addition(
+        &self,
+        state: &mut State,
+        raised: FloorRecord,
+        base: &Release,
+        bundle: &VerifiedBundle,
+    ) -> io::Result<()> {
+        let (disk, paths, active) = (&self.disk, &self.paths, self.paths.active(&base.class));
+        let is_floors = state.floor.mark(&base.class).is_some_and(|mark| mark.sha256 == base.sha256);
+        if !is_floors || disk.open(&active)?.len() != base.len {
+            return Err(io::Error::other("it is no longer the version that the change follows"));
+        }
+        if !bundle.bytes().is_empty() {
+            disk.append(&active, bundle.bytes().clone())?;
+            let _ = disk.touch(&active);
+        }
+        state.doubt = Some(base.class.clone());
+        let unsynced = [Unsynced::File(&active)];
+        self.write_floor(state, &raised, |making| raised.save_for_activation(disk, paths, making, &unsynced))?;
+        (state.floor, state.doubt) = (raised, None);
         Ok(())
     }
 }

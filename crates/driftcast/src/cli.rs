@@ -13,7 +13,7 @@ use tracing_subscriber::prelude::*;
 use crate::config::Rereader;
 pub use crate::secrets::without_secrets;
 pub use crate::terminal::{printable, tell};
-use crate::{config, device, fleet, issuer, manual, process};
+use crate::{config, device, fleet, issuer, list, manual, process};
 
 /// Delivers signed policy bundles to rarely connected devices over any link.
 #[derive(Debug, Parser)]
@@ -39,6 +39,9 @@ enum Command {
     /// Enrol, run and inspect a device
     #[command(subcommand)]
     Device(device::Command),
+    /// Keep sets of ids, such as revoked cards, and ask a device about one
+    #[command(subcommand)]
+    List(list::Command),
     /// Make the key that several approvers share; needs no issuer directory and no network
     #[command(subcommand)]
     Panel(issuer::PanelCommand),
@@ -72,7 +75,9 @@ pub fn main() -> anyhow::Result<ExitCode> {
     if config::lenient(Cli::command()).try_get_matches_from(&args).is_ok_and(|typed| is_daemon(&typed)) {
         process::Hangups::keep_early()?;
     }
+    let is_question = list::is_question(&args);
     let matches = config::apply(Cli::command(), &args)?.try_get_matches_from(args).unwrap_or_else(|error| {
+        let error = if is_question && error.exit_code() == 0 { list::help_is_no_answer() } else { error };
         let shown = printable(&without_secrets(&error.to_string()));
         if shown == error.to_string() {
             error.exit()
@@ -98,6 +103,7 @@ pub fn main() -> anyhow::Result<ExitCode> {
     match cli.command {
         Command::Issuer(command) => command.run(Rereader(Cli::command)),
         Command::Device(command) => command.run(Rereader(Cli::command)),
+        Command::List(command) => command.run(),
         Command::Panel(command) => command.run(),
         Command::Approve(args) => args.run(),
         Command::Fleet(command) => command.run(),

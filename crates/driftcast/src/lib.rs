@@ -61,6 +61,7 @@ pub mod fleet;
 mod host;
 mod issuer;
 pub mod link;
+mod list;
 mod manual;
 mod mirror;
 mod process;

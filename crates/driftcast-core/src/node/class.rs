@@ -91,6 +91,11 @@ pub struct Work {
     /// once, or in a storm of urgent releases none would ever be finished.
     pub has_given_way: bool,
     pub retry_at: Uptime,
+    /// The state of a list's hash after its last addition, so that the next one need not read the file.
+    pub hashed: Option<Box<sha2::Sha256>>,
+    /// Whether the store has failed at the class since its last activation. A list then gets a new file, since the old one
+    /// may be what cannot be written.
+    pub must_rewrite: bool,
     /// Since when every read of the file among the active bundles has failed.
     pub unread_since: Option<Uptime>,
     /// Patching to these releases gave the wrong bytes, so only their own checkpoints are trusted.
@@ -123,7 +128,7 @@ pub fn ends_class(release: &Release) -> bool {
 
 impl Class {
     pub fn new(name: ClassName, config: &Config) -> Self {
-        let takes = config.classes.as_ref().is_none_or(|taken| taken.contains(&name));
+        let takes = config.classes.as_ref().is_none_or(|taken| name.is_among(taken));
         Self {
             takes,
             carried: (!takes).then(Carried::default),

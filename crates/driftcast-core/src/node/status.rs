@@ -1,14 +1,16 @@
 //! What a node says about itself.
 
+mod list;
 mod rollout;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+pub use self::list::{Answer, Doubt, ListParts, ListReader, Verdict};
 pub use self::rollout::{RolloutState, RolloutStatus};
 use super::catalog::{Catalog, Class};
-use super::class::Doubt;
+use super::class::Doubt as ClassDoubt;
 use super::clock::{Clock, ClockTrust, millis};
 use super::dates::Dates;
 use super::files::Files;
@@ -126,6 +128,12 @@ pub struct ClassStatus {
     /// The newest release's staged release, if it has one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rollout: Option<RolloutStatus>,
+    /// Whether the active release is one of a list's, or the newest if none is active.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_list: bool,
+    /// The two classes of a list, after [`Status::merge_lists`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub parts: Option<Box<ListParts>>,
 }
 
 /// How much has come of the payloads that lead to the newest version.
@@ -273,8 +281,8 @@ impl Sources<'_> {
             ));
         }
         Some(match class.doubt()? {
-            Doubt::LeftOut => suspicion(active),
-            Doubt::Twin => {
+            ClassDoubt::LeftOut => suspicion(active),
+            ClassDoubt::Twin => {
                 format!("the issuer gives version {} to another bundle; publish the class again", active.version)
             }
         })
@@ -296,7 +304,7 @@ impl Sources<'_> {
         let (active, target) = (class.active.as_ref().filter(|active| !active.retires), class.targets().next());
         // A release that is on its way ends a dispute, but not the doubt about a bundle that may be a thief's.
         let is_open = target.is_none()
-            || class.doubt() == Some(Doubt::LeftOut)
+            || class.doubt() == Some(ClassDoubt::LeftOut)
             || active.is_some_and(|active| self.is_abandoned(active));
         let dispute = self.dispute(class).filter(|_| class.takes && is_open);
         let due = class.due().or(class.overdue(&ages.clock, now));
@@ -307,7 +315,7 @@ impl Sources<'_> {
         // A release that is not due yet leaves the class current, even if it does not fit.
         let shortage = shortage(class).filter(|_| target.or(due).is_some() || class.scheduled().is_none());
         // The issuer has named no other bundle, so the note alone gives the doubt.
-        let is_only_doubted = class.doubt() == Some(Doubt::LeftOut)
+        let is_only_doubted = class.doubt() == Some(ClassDoubt::LeftOut)
             && newest == class.active_version()
             && !active.is_some_and(|active| self.is_abandoned(active));
         let state = match active {
@@ -364,6 +372,8 @@ impl Sources<'_> {
             progress: target.map(|target| self.progress(class, target)),
             note,
             rollout: self.rollout_status(class, ages, now),
+            is_list: active.or(class.newest.as_ref()).is_some_and(|release| release.is_list),
+            parts: None,
         }
     }
 

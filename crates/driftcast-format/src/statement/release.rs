@@ -10,7 +10,7 @@ use super::{
     StatementError, Trust, Unstamped, require,
 };
 use crate::payload::PayloadSpec;
-use crate::{ClassName, MAX_BUNDLE_BYTES, Timestamp, Version, encoding};
+use crate::{Blob, ClassName, MAX_BUNDLE_BYTES, Timestamp, Version, encoding};
 
 /// The ids of a release's fields. Both are critical.
 const REPEATS: u32 = 1;
@@ -150,6 +150,16 @@ impl ReleaseBody {
     pub fn all_payloads(&self) -> impl Iterator<Item = &PayloadSpec> {
         let staged = self.rollout.iter().flat_map(|rollout| rollout.delivery.payloads());
         self.payloads().chain(staged.filter(|spec| self.payloads().all(|own| own.id != spec.id)))
+    }
+
+    /// The part of `file` that should be its bundle. A list grows in place, so its file may have later bytes at its end.
+    pub fn within(&self, file: Blob) -> Blob {
+        if self.is_list { file.slice(0..self.len) } else { file }
+    }
+
+    /// Whether a file of `len_bytes` may [hold](Self::within) its bundle.
+    pub fn fits(&self, len_bytes: u64) -> bool {
+        len_bytes == self.len || (self.is_list && len_bytes > self.len)
     }
 
     /// Where it stands in its class's history.

@@ -164,7 +164,9 @@ impl Editor {
                 _ => {}
             }
         }
-        if batch.added.len() + batch.removed.len() > 0 || !self.urgent.completes(&self.base) {
+        // Only a later base ends an urgent removal.
+        let returns = unmerged.iter().any(|(key, _)| wanted.contains(key));
+        if batch.added.len() + batch.removed.len() > 0 || returns || !self.urgent.completes(&self.base) {
             let mark =
                 self.base.mark().max(self.urgent.mark()).saturating_add(1).max(self.urgent.header.needs).max(now_s);
             batch.rise = mark - self.base.mark();

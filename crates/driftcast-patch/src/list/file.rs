@@ -119,9 +119,32 @@ impl ListFile {
         Ok(Self { blob, hasher, header, sorted: sorted.into(), changes: changes.into(), limit_bytes })
     }
 
-    /// The file after records have been appended to it. Only those are read from `longer`. If it is really another file,
-    /// the result is an error or has another [`Self::sha256`].
-    pub fn extended(&self, longer: Blob) -> Result<Self, ListError> {
+    /// The file that `open` gives, if that has this hash. Nothing is read if `earlier` is that file, and only the end if it
+    /// is that file's start.
+    pub fn signed(
+        earlier: Option<Self>,
+        sha256: &[u8; 32],
+        open: impl FnOnce() -> Result<Blob, ListError>,
+    ) -> Result<Self, ListError> {
+        if let Some(same) = earlier.as_ref().filter(|earlier| earlier.sha256() == *sha256) {
+            return Ok(same.clone());
+        }
+        let blob = open()?;
+        match earlier.filter(|earlier| earlier.sha256_as_start_of(&blob) == Some(*sha256)) {
+            Some(earlier) => earlier.extended(blob),
+            None => Self::open(blob),
+        }
+        .and_then(|file| if file.sha256() == *sha256 { Ok(file) } else { Err(ListError::Damaged) })
+    }
+
+    fn sha256_as_start_of(&self, longer: &Blob) -> Option<[u8; 32]> {
+        let mut pieces = longer.slice(self.blob.len()..u64::MAX).pieces();
+        let hasher = pieces.try_fold(self.hasher.clone(), |hasher, piece| Some(hasher.chain_update(piece.ok()?)));
+        Some(hasher?.finalize().into())
+    }
+
+    /// The file after records have been appended to it. Only those are read from `longer`.
+    pub(super) fn extended(&self, longer: Blob) -> Result<Self, ListError> {
         let records = read_records(&longer.slice(self.blob.len()..u64::MAX), self.limit_bytes)?;
         let changes = Changes::clone(&self.changes).extended(&[&records], self.limit_bytes)?;
         let hasher = self.hasher.clone().chain_update(&records);
@@ -131,11 +154,6 @@ impl ListFile {
     /// The hash of the bytes from which it answers.
     pub fn sha256(&self) -> [u8; 32] {
         self.hasher.clone().finalize().into()
-    }
-
-    /// How many bytes those are.
-    pub fn len_bytes(&self) -> u64 {
-        self.blob.len()
     }
 
     /// A base's mark rises with each version. An urgent file has the mark of the newest base that its signer knew.

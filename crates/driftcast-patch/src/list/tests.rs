@@ -247,6 +247,15 @@ fn a_batch_whose_base_alone_was_published_is_finished_by_the_urgent_file() {
 }
 
 #[test]
+fn an_id_that_comes_back_before_the_base_has_lost_it_stays() {
+    let mut editor = Editor::open(create([id("card")], START_S)).unwrap();
+    editor.urgent(&[], &[id("card")]);
+    editor.routine(&[id("card")], &[], START_S);
+    editor.routine(&[], &[], START_S);
+    assert!(editor.contains(&id("card")));
+}
+
+#[test]
 fn a_text_file_of_sorted_ids_is_patched_by_its_ids() {
     let rng = &mut Rng::with_seed(4);
     let (kept, gone, new) = (hex_ids(rng, 2000), hex_ids(rng, 2), hex_ids(rng, 20));

@@ -9,7 +9,7 @@ use crate::rig::*;
 const SEEDS: u64 = 24;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Accident {
+pub enum Accident {
     /// Nothing more reaches the disk. What happens to the unsynced part is up to the test.
     Stop,
     /// This many operations fail, and the process lives on.
@@ -18,15 +18,15 @@ enum Accident {
 
 /// One accident at one operation.
 #[derive(Clone, Copy, Debug)]
-struct Trial {
-    seed: u64,
+pub struct Trial {
+    pub seed: u64,
     accident: Accident,
     operation: u64,
 }
 
 impl Trial {
     /// Runs `change` with the accident armed. Returns its result, and whether it got that far.
-    fn strike<T>(self, disk: &FakeDisk, change: impl FnOnce() -> T) -> (T, bool) {
+    pub fn strike<T>(self, disk: &FakeDisk, change: impl FnOnce() -> T) -> (T, bool) {
         let before = disk.operations();
         match self.accident {
             Accident::Stop => disk.stop_after(self.operation),
@@ -39,7 +39,7 @@ impl Trial {
 }
 
 /// Calls `story` for each accident at each operation, until it says that the accident came too late.
-fn at_every_operation(accidents: &[Accident], mut story: impl FnMut(Trial) -> bool) {
+pub fn at_every_operation(accidents: &[Accident], mut story: impl FnMut(Trial) -> bool) {
     for &accident in accidents {
         for seed in 0..SEEDS {
             let struck = (0..).take_while(|&operation| story(Trial { seed, accident, operation })).count();
@@ -49,7 +49,7 @@ fn at_every_operation(accidents: &[Accident], mut story: impl FnMut(Trial) -> bo
 }
 
 const ERRORS: [Accident; 3] = [Accident::Errors(1), Accident::Errors(2), Accident::Errors(u64::MAX)];
-const ALL: [Accident; 4] = [Accident::Stop, ERRORS[0], ERRORS[1], ERRORS[2]];
+pub const ALL: [Accident; 4] = [Accident::Stop, ERRORS[0], ERRORS[1], ERRORS[2]];
 
 #[test]
 fn an_interrupted_activation_leaves_the_old_or_the_new_bundle_and_never_takes_one_back() {

@@ -3,6 +3,7 @@
 mod copied_floors;
 mod crashes;
 mod disks;
+mod lists;
 mod old_floors;
 mod old_stores;
 mod opening;

@@ -1,17 +1,20 @@
 //! How other threads reach the node.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU64;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
-use driftcast_core::node::{Coverage, Event, ImportReport, Node, RETRY_US};
+use driftcast_core::node::{Answer, Coverage, Event, ImportReport, Node, RETRY_US, Status};
 use driftcast_core::parcel::OpenParcel;
+use driftcast_core::patch::list::Id;
 use driftcast_core::payload::PayloadSpec;
 use driftcast_core::{ClassName, Now};
 use driftcast_store::{Store, locked};
 
+use super::lists::{Lists, Source};
 use super::relay::{Backlog, Relay, Request};
 use super::{HookRecord, IssuerReport, OpaFault, Report, Waker};
 use crate::link::TransportReport;
@@ -30,6 +33,7 @@ const MIRROR_LIMIT: Duration = Duration::from_secs(30);
 pub struct Handle {
     pub(super) caller: Caller,
     storage: Arc<Store>,
+    lists: Arc<Lists>,
     mirrors: Arc<Mutex<BTreeMap<String, (TransportReport, Instant)>>>,
     issuer: Arc<Mutex<Option<IssuerReport>>>,
     troubles: Arc<Mutex<BTreeMap<String, String>>>,
@@ -46,10 +50,11 @@ pub(super) struct Caller {
 }
 
 impl Handle {
-    pub(super) fn new(requests: Sender<Request>, waker: Waker, storage: Arc<Store>) -> Self {
+    pub(super) fn new(requests: Sender<Request>, waker: Waker, storage: Arc<Store>, news: Arc<AtomicU64>) -> Self {
         let caller = Caller { requests, waker };
         Self {
             caller,
+            lists: Lists::new(storage.paths().clone(), news).into(),
             storage,
             mirrors: Arc::default(),
             issuer: Arc::default(),
@@ -82,6 +87,14 @@ impl Handle {
         let troubles = locked(&self.troubles).values().cloned().collect();
         let silent_machines = locked(&self.silent_machines).clone();
         Ok(Report { storage_used_bytes, floor_trouble, issuer, troubles, silent_machines, hooks, opa_faults, ..report })
+    }
+
+    /// Whether `id` is in `list`. With `max_age`, no id is clear unless the issuer has confirmed the list within that time.
+    ///
+    /// It takes microseconds, from any number of threads. The first call reads the list through, as does the first after
+    /// the issuer has written it afresh. A call waits up to a quarter of a second for an urgent change that is just arriving.
+    pub fn look_up(&self, list: &ClassName, id: &Id, max_age: Option<Duration>) -> Answer {
+        self.lists.look_up(self, list, id, max_age)
     }
 
     /// How many devices have each recent release. `None` unless [`Node::start_counting`] has been called.
@@ -211,6 +224,16 @@ impl Handle {
     /// Has [`super::Daemon::run`] save what it has fetched, and return.
     pub fn stop(&self) {
         self.caller.waker.ask_to_stop();
+    }
+}
+
+impl Source for Handle {
+    fn status(&self) -> Result<Status> {
+        self.with_node(|node, now| node.status(now))
+    }
+
+    fn report_damage(&self) {
+        self.scrub();
     }
 }
 

@@ -4,6 +4,7 @@
 pub mod control;
 mod handle;
 mod lanes;
+pub(crate) mod lists;
 mod relay;
 mod report;
 pub(crate) mod retry;
@@ -116,8 +117,8 @@ impl Daemon {
 
         let (requests, inbox) = channel();
         let lanes = lanes::Lanes::start(store.clone(), risks, is_tight, &waker).context("cannot start threads")?;
-        let handle = Handle::new(requests, waker, store);
         let relay = relay::Relay::new(node, links, lanes, waiter, clock, inbox);
+        let handle = Handle::new(requests, waker, store, relay.news.clone());
         let tuner = Arc::new(Mutex::new(Tuner::new(handle.clone(), paths.clone(), config)?));
         Ok(Self { relay, handle, paths, tuner, has_hosts_check: false.into() })
     }

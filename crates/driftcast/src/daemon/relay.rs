@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, Sender};
 
 use anyhow::Result;
@@ -49,6 +50,9 @@ pub struct Relay {
     /// These are dropped when the node next has no jobs, which wakes whoever waits on them.
     pub awaiting_idle: Vec<Sender<()>>,
     pub refused_reload: Option<String>,
+    /// How many statements the node has accepted, and events it has had. Lookups in lists go by it.
+    pub news: Arc<AtomicU64>,
+    events: u64,
     links: Vec<Link>,
     /// The links that were closed for a change which then failed, and would not open again, with the data directory.
     lost_links: Vec<(Resolved, PathBuf)>,
@@ -79,6 +83,8 @@ impl Relay {
             subscribers: Vec::new(),
             awaiting_idle: Vec::new(),
             refused_reload: None,
+            news: Arc::default(),
+            events: 0,
             links,
             lost_links: Vec::new(),
             lanes,
@@ -129,6 +135,7 @@ impl Relay {
         while let Ok(request) = self.requests.try_recv() {
             // It may have been made after this turn began, and an age told by the old time would be too low.
             now = self.clock.now();
+            self.tell_news();
             request(self, now);
         }
         self.exchange_jobs(now);
@@ -201,12 +208,20 @@ impl Relay {
         }
         while let Some(event) = self.node.poll_event() {
             log(&event);
+            self.events += 1;
+            self.tell_news();
             let event = Arc::new(event);
             self.subscribers.retain(|subscriber| subscriber.send(event.clone()).is_ok());
         }
+        self.tell_news();
         if !self.awaiting_idle.is_empty() && !self.node.is_busy() {
             self.awaiting_idle.clear();
         }
+    }
+
+    /// Call it before anyone else can learn of the news, so that their next lookup is no older.
+    fn tell_news(&self) {
+        self.news.store(self.events + self.node.counters().statements_accepted, Ordering::Release);
     }
 
     fn wake_at(&self) -> Uptime {
@@ -242,6 +257,7 @@ impl Relay {
     fn flush(mut self) -> Result<()> {
         // Now, so that systemd hears of the stop before it misses the watchdog's messages.
         self.subscribers.clear();
+        self.events += 1;
         let started = self.clock.now();
         self.links.drain(..).for_each(|link| link.close(started));
         self.clock.tell_hardware_lead(&mut self.node, started);

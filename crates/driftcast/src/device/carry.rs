@@ -116,7 +116,7 @@ fn bring(place: &Place, source: &Source, parcel: &OpenParcel, named: &str, rerea
     }
     let taken = last_config(&place.data).config.classes;
     let is_unknown =
-        |name: &&_| !status.classes.contains_key(*name) && taken.as_ref().is_none_or(|all| all.contains(*name));
+        |name: &&ClassName| !status.classes.contains_key(*name) && taken.as_ref().is_none_or(|all| name.is_among(all));
     faults.extend(brought.keys().filter(is_unknown).map(|name| format!("{name}: its release was not accepted")));
     if saved.trust.epoch() < status.epoch || (report.accepted > 0 && faults.is_empty() && brought.is_empty()) {
         faults.extend(status.storage_trouble.iter().map(|trouble| format!("the file's news is not saved: {trouble}")));

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use clap::Args;
+use driftcast_core::ClassName;
 use driftcast_core::node::{ClassState, ImportReport, Profile, Status};
 use driftcast_core::parcel::OpenParcel;
 use driftcast_core::statement::TrustFile;
@@ -64,7 +65,7 @@ impl Terms {
         if let Saved::Intact(own) = settings::read(data)? {
             return Ok(*named == own.config().classes);
         }
-        let takes = |name| named.as_ref().is_none_or(|named| named.contains(name));
+        let takes = |name: &ClassName| named.as_ref().is_none_or(|named| name.is_among(named));
         Ok(named.iter().flatten().all(|name| status.classes.contains_key(name))
             && status.classes.iter().all(|(name, class)| takes(name) == (class.state != ClassState::Relaying)))
     }

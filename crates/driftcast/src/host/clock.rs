@@ -43,6 +43,12 @@ pub(crate) fn this_boot() -> Boot {
     }
 }
 
+/// The time since the machine booted, with any that it has spent suspended.
+pub fn uptime() -> Uptime {
+    let boot = clock_gettime(ClockId::Boottime);
+    Uptime(boot.tv_sec as u64 * 1_000_000 + boot.tv_nsec as u64 / 1_000)
+}
+
 fn nearest_lead_ms() -> Option<i64> {
     hardware_leads_ms().min_by_key(|lead_ms| lead_ms.unsigned_abs())
 }
@@ -98,10 +104,9 @@ impl Clock {
         nearest_lead_ms().inspect(|lead_ms| node.observe_hardware_lead(now, *lead_ms));
     }
 
-    /// Uptime includes time spent suspended: a truck that slept for a week has week-old policy.
+    /// Both clocks. Uptime includes time spent suspended: a truck that slept for a week has week-old policy.
     pub fn now(&mut self) -> Now {
-        let (boot, wall_ms) = (clock_gettime(ClockId::Boottime), wall_ms());
-        let uptime = Uptime(boot.tv_sec as u64 * 1_000_000 + boot.tv_nsec as u64 / 1_000);
+        let (uptime, wall_ms) = (uptime(), wall_ms());
         let offset_ms = wall_ms - (uptime.0 / 1_000) as i64;
         // Setting the clock by hand ends its synchronisation, so a step is never trusted on old news.
         let stepped = std::mem::replace(&mut self.offset_ms, offset_ms).abs_diff(offset_ms) > STEP_MS;

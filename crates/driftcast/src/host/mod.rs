@@ -6,7 +6,7 @@ pub mod memory;
 pub mod sys;
 pub mod wait;
 
-pub use clock::Clock;
+pub use clock::{Clock, uptime};
 pub use wait::Waker;
 
 /// A limit on the process's data counts every thread's whole stack, and no thread of the daemon goes deep.

@@ -32,13 +32,24 @@ pub struct Active {
     /// none. The node reports a removal before the disk has made it, so that may still have one.
     pub file: String,
     pub opa: Option<OpaClass>,
+    /// A list has the version of the newer of its two files, and [`Self::file`] tells of both.
+    pub is_list: bool,
     /// See [`driftcast_core::node::ClassStatus::unchanged_since`].
     pub unchanged_since: Option<Version>,
 }
 
 impl Active {
     pub(super) fn removed(version: Version, path: PathBuf) -> Self {
-        Self { version, sha256: None, bytes: 0, path, file: String::new(), opa: None, unchanged_since: None }
+        Self {
+            version,
+            sha256: None,
+            bytes: 0,
+            path,
+            file: String::new(),
+            opa: None,
+            is_list: false,
+            unchanged_since: None,
+        }
     }
 
     /// Whether it is a removal that programs cannot see yet.
@@ -90,7 +101,9 @@ impl Device {
                 }
                 match events.recv_timeout(pause).as_deref() {
                     Err(RecvTimeoutError::Disconnected) => return,
-                    Ok(Event::Activated { class, .. }) => drop(locked(&follower).known.remove(class)),
+                    Ok(Event::Activated { class, .. }) => {
+                        drop(locked(&follower).known.remove(&class.list_of().unwrap_or(class.clone())));
+                    }
                     _ => {}
                 }
             }
@@ -120,7 +133,8 @@ struct Follower {
 impl Follower {
     /// Publishes what is active now, unless the node does not answer.
     fn look(&mut self) -> Option<()> {
-        let status = self.handle.with_node(|node, now| node.status(now)).ok()?;
+        let mut status = self.handle.with_node(|node, now| node.status(now)).ok()?;
+        status.merge_lists();
         // During a reload, the node takes a class again before it leaves the list.
         let is_taken = |class| status.classes.get(class).is_some_and(|it| it.state != ClassState::Relaying);
         let dropped = Vec::from_iter(self.dropped.iter().filter(|class| !is_taken(*class)));
@@ -142,7 +156,9 @@ fn active_bundles(status: Status, known: &BTreeMap<ClassName, Active>, paths: &P
         let is_same = |active: &&Active| active.version == version && active.sha256 == sha256 && !active.lingers();
         let same = known.get(&class).filter(is_same).cloned();
         let (opa, unchanged_since) = (status.opa, status.unchanged_since);
-        let new = || Active { version, sha256, bytes, file: identity(&path), path, opa, unchanged_since };
+        let (is_list, urgent) = (status.is_list, class.urgent_part().filter(|_| status.is_list));
+        let file = |path: &Path| identity(path) + &urgent.map(|it| identity(&paths.active(&it))).unwrap_or_default();
+        let new = || Active { version, sha256, bytes, file: file(&path), path, opa, is_list, unchanged_since };
         Some((class, same.unwrap_or_else(new)))
     });
     classes.collect()

@@ -2,7 +2,10 @@
 
 use std::io::Read;
 
+use sha2::Sha256;
+
 use super::install::Stage;
+use super::list::open_bundle;
 use super::payload::{Fault, examine, is_payload};
 use super::recipe::{Inputs, Need, Recipe, Start, unread_base};
 use crate::memory::STEP_BYTES;
@@ -42,6 +45,9 @@ pub struct Assemble {
     pub need: Need,
     /// If holding whole versions takes more memory than this, they stay on the disk.
     pub limit_bytes: u64,
+    /// Whether a list's steps may be added to the active file, and the state of that file's hash if it is known.
+    pub may_append: bool,
+    pub hashed: Option<Box<Sha256>>,
 }
 
 pub enum Assembled {
@@ -75,7 +81,12 @@ impl Assemble {
             Ok(measured) => measured,
             Err(failure) => return failure,
         };
-        let must_stream = needs.in_memory_bytes > self.limit_bytes || self.recipe.is_large_checkpoint(self.release.len);
+        if let Some(bundle) = self.release.is_list.then(|| self.append(&inputs.steps.concat(), storage)).flatten() {
+            return Assembled::Bundle(bundle);
+        }
+        let must_stream = needs.in_memory_bytes > self.limit_bytes
+            || self.release.is_list
+            || self.recipe.is_large_checkpoint(self.release.len);
         let streamed_bytes = needs.streamed_bytes.filter(|bytes| must_stream && *bytes < needs.in_memory_bytes);
         let reexpanding_bytes = needs.reexpanding_bytes.filter(|bytes| *bytes <= self.limit_bytes);
         let need = match streamed_bytes {
@@ -153,7 +164,7 @@ impl Assemble {
         let patches = log::patches(&log).collect::<Result<Vec<_>, _>>().ok()?;
         let reexpands = self.reexpands(need);
         let base = match &self.recipe.start {
-            Start::Active(base) => storage.open_active(&base.class).map_err(|error| unread_base(base, error)),
+            Start::Active(base) => open_bundle(base, storage).map_err(|error| unread_base(base, error)),
             Start::Bytes(bytes) => Ok(bytes.clone().into()),
             Start::Compressed(pieces) if reexpands => {
                 Ok(patch::expand_lazily(pieces.open(storage)?, need.scratch_bytes))
@@ -161,6 +172,9 @@ impl Assemble {
             Start::Compressed(pieces) => self.expand(pieces.open(storage)?, storage)?.map_err(Assembled::NoScratch),
         };
         let bundle = match base {
+            Ok(base) if patches.iter().all(|it| patch::list::is_step(it)) && release.is_list => {
+                patch::list::apply_lazily(base, &patches, release.len).ok()?
+            }
             Ok(base) => patch::apply_lazily(base, &patches)?,
             Err(failure) => return Some(failure),
         };

@@ -41,7 +41,7 @@ pub enum Installed {
 
 /// The first job for a bundle that is in memory.
 pub fn first_task(bundle: VerifiedBundle) -> Task {
-    if bundle.release().len <= WHOLE_BYTES {
+    if bundle.release().len <= WHOLE_BYTES || bundle.appends_to().is_some() {
         return Task::Activate(bundle);
     }
     let (release, bytes) = (bundle.release(), bundle.bytes().clone());
@@ -129,6 +129,10 @@ pub fn activate(bundle: VerifiedBundle, storage: &dyn Storage) -> Installed {
     if bundle.is_drafted() || release.retires || !storage.has_check(&release.class) {
         let done = |()| if storage.is_none_yet(release) { Installed::NoneYet } else { Installed::Active };
         return storage.activate(&bundle).map_or_else(Installed::Refused, done);
+    }
+    // The check is newer than the job that made this, and needs a whole file.
+    if bundle.appends_to().is_some() {
+        return Installed::Discarded;
     }
     match storage.draft(&draft, 0, bundle.bytes().clone()) {
         Ok(()) => Installed::Unfinished(Task::Vet(bundle.into_drafted()).into()),

@@ -4,6 +4,7 @@ mod assemble;
 mod draft;
 pub mod fountain;
 mod install;
+mod list;
 mod off_disk;
 mod payload;
 mod queue;
@@ -358,7 +359,7 @@ impl Task {
                 (JobKind::Mint, cost * spec.geometry().block_bytes() as u64 + subtree_bytes)
             }
             Self::ReadEnding { pieces, .. } => (JobKind::Check, pieces.len()),
-            Self::Assemble(assemble) => (JobKind::Assemble, assemble.release.len),
+            Self::Assemble(assemble) => (JobKind::Assemble, assemble.work_bytes()),
             Self::Recompress(job) => (JobKind::Recompress, job.release.checkpoint.payload.len),
             Self::Stage(stage) => (JobKind::Activate, stage.step_bytes()),
             Self::Activate(bundle) => (JobKind::Activate, bundle.bytes().len() as u64),
@@ -508,6 +509,9 @@ fn assemble(job: Assemble, granted_bytes: u64, storage: &dyn Storage) -> Outcome
 
 fn recompress(job: Recompress, granted_bytes: u64, storage: &dyn Storage) -> Outcome {
     let spec = job.release.checkpoint.payload;
+    if job.release.is_list {
+        return Outcome::Recompressed(spec.id, list::checkpoint(&job.release, storage));
+    }
     match job.recipe.compress(&job.release, (granted_bytes, job.limit_bytes), storage) {
         Err(memory_bytes) => Outcome::Postponed(Recompress { memory_bytes, ..job }),
         Ok(None) if cancel::is_cancelled() => Outcome::Postponed(job),
@@ -535,7 +539,7 @@ fn examine_releases(releases: &[Release], storage: &dyn Storage) -> Outcome {
 }
 
 fn examine_active(release: &Release, storage: &dyn Storage) -> Result<(), Fault> {
-    let file = storage.open_active(&release.class)?;
+    let file = list::open_bundle(release, storage)?;
     let unread = |error| StorageError::Io(format!("cannot read the bundle of {}: {error}", release.class));
     let is_sound = file.len() == release.len && file.sha256().map_err(unread)? == release.sha256;
     if is_sound { Ok(()) } else { Err(Fault::Damaged) }

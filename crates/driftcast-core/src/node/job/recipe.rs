@@ -74,7 +74,9 @@ impl Recipe {
         let whole_bytes = start_bytes + log_bytes + if log_bytes > 0 || is_compressed { len } else { 0 };
         let memory_bytes = match whole_bytes {
             _ if self.is_large_checkpoint(len) => WHOLE_BYTES.min(limit_bytes),
-            bytes if bytes > limit_bytes => log_bytes + len.min(STEP_BYTES),
+            bytes if bytes > limit_bytes || matches!(&self.start, Start::Active(base) if base.is_list) => {
+                log_bytes + len.min(STEP_BYTES)
+            }
             bytes => bytes,
         };
         Need { memory_bytes, ..Need::default() }
@@ -175,7 +177,10 @@ impl Recipe {
 
     pub(super) fn read_start(&self, inputs: &mut Inputs, storage: &dyn Storage) -> Result<(), Assembled> {
         inputs.start = match &self.start {
-            Start::Active(base) => vec![storage.read_active(&base.class).map_err(|error| unread_base(base, error))?],
+            Start::Active(base) => {
+                let bytes = storage.read_active(&base.class).map_err(|error| unread_base(base, error))?;
+                base.within(bytes.into()).to_bytes().into_iter().collect()
+            }
             Start::Bytes(bytes) => vec![bytes.clone()],
             Start::Compressed(pieces) => {
                 let loaded = pieces.load(storage).map_err(Assembled::Unread)?;

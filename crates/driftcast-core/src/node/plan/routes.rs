@@ -61,6 +61,11 @@ fn add_steps(recipe: &mut Recipe, release: &Release, from: u64) {
 /// How to make the version of `release`'s checkpoint from what is here, if that can be done.
 pub fn to_checkpoint(library: &Library<'_>, class: &Class, release: &Release) -> Option<Recipe> {
     let to = release.checkpoint_offset();
+    if release.is_list {
+        // A list's checkpoint is the start of each later version.
+        let active = class.active.as_ref().filter(|active| release.offset_of(active.tip()) >= Some(to))?;
+        return Some(Recipe::new(Start::Active(active.clone()), Pieces::default()));
+    }
     let complete = |(origin, mut recipe, from): (Origin, Recipe, u64)| {
         let steps = library.index.find_all(&library::steps(release, from..to).collect::<Vec<_>>())?;
         recipe.steps.extend(steps);

@@ -26,7 +26,7 @@ impl State {
     pub(super) fn assembled(&mut self, now: Uptime, job: Assemble, result: Assembled) {
         let (release, lacks_checkpoint) = (&job.release, !self.payloads.is_whole(job.release.checkpoint.payload.id));
         self.setbacks.changed_checks.remove(&release.class);
-        let may_park = self.has_memory_for_waypoint(release);
+        let may_park = !release.is_list && self.has_memory_for_waypoint(release);
         let class = self.class_of(release);
         class.work.busy = false;
         match result {
@@ -38,6 +38,7 @@ impl State {
                         Some(Waypoint { position: release.tip(), bytes: bundle.bytes().clone(), is_far: false });
                 }
                 if is_target {
+                    class.work.hashed = bundle.hashed().cloned().map(Box::new);
                     class.work.busy = true;
                     self.agenda.queue(first_task(bundle));
                 }
@@ -118,7 +119,10 @@ impl State {
                 }
                 self.payload_failed(uptime, id, fault);
             }
-            Installed::Refused(error) => self.refused(uptime, &release, &error),
+            Installed::Refused(error) => {
+                class.work.must_rewrite |= !matches!(error, StorageError::NoRoom(_));
+                self.refused(uptime, &release, &error);
+            }
         }
     }
 
@@ -128,6 +132,7 @@ impl State {
         let class = self.class_of(&release);
         let had_given_up = class.given_up_urgent().is_some();
         class.activated(release.clone(), &trust);
+        class.work.must_rewrite = false;
         if had_given_up || class.given_up_urgent().is_some() {
             self.files.put_off_notes(now.uptime, &mut self.agenda);
         }

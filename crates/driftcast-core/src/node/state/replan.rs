@@ -177,12 +177,14 @@ impl State {
         // A job that paused would only be run again if the plan cannot resume from its waypoint, or has not done so.
         let is_passed_over = |at: &Waypoint| origin != Origin::Waypoint && release.offset_of(at.position).is_some();
         let may_pause = recipe.is_along_log
+            && !release.is_list
             && !class.work.unpatchable.contains(&release.version)
             && !class.work.waypoint.as_ref().is_some_and(is_passed_over)
             && self.has_memory_for_waypoint(&release);
         let is_there = class.work.waypoint.as_ref().is_some_and(|at| at.position == release.checkpoint.position);
         let lacks_checkpoint = !self.payloads.is_whole(release.checkpoint.payload.id) && !release.opens_with_checkpoint;
         let pauses_at_checkpoint = may_pause && lacks_checkpoint && !is_there && origin != Origin::Checkpoint;
+        let (may_append, hashed) = (!class.work.must_rewrite, class.work.hashed.clone());
         self.catalog
             .classes
             .entry(id)
@@ -195,6 +197,8 @@ impl State {
             pauses_at_checkpoint,
             need,
             limit_bytes,
+            may_append,
+            hashed,
         }));
     }
 

@@ -84,6 +84,9 @@ impl Bundles {
             let Some(active) = changes.borrow().get(&class).cloned().filter(is_served) else {
                 return Ok(text(StatusCode::NOT_FOUND, &format!("no bundle of class {class} is active")));
             };
+            if active.is_list {
+                return Ok(text(StatusCode::NOT_FOUND, &format!("{class} is a list; ask for /lists/{class}/ID")));
+            }
             if let Some(opa) = unheard.take() {
                 opa.hear(&class, &request, &active).await;
             }

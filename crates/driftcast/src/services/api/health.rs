@@ -60,6 +60,7 @@ impl Overview {
         match class.state {
             ClassState::Rejected => Some(format!("the newest version is rejected: {note}")),
             _ if class.version.is_none() => Some("no bundle is active".into()),
+            _ if class.parts.is_some() => class.parts.as_ref()?.iter().find_map(|part| self.class_fault(part)),
             ClassState::Disputed => Some(format!("it is disputed: {note}")),
             // Where the issuer has named no other bundle, only the note gives the doubt about a thief's.
             ClassState::Current if class.note.is_some() => class.note.clone(),
@@ -72,6 +73,9 @@ impl Overview {
     /// Why the active version will not do, however lately it was confirmed: an urgent version has replaced it, or a
     /// newer one cannot be taken. A routine version that is merely on its way is no reason.
     pub fn why_outdated(&self, class: &ClassStatus) -> Option<String> {
+        if let Some(parts) = &class.parts {
+            return parts.iter().find_map(|part| self.why_outdated(part));
+        }
         let (active, newest) = class.version.zip(class.newest_version)?;
         if newest <= active {
             let urgent = class.missing_urgent_version?;

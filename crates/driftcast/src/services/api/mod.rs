@@ -4,6 +4,7 @@ mod body;
 mod bundles;
 mod checked;
 mod health;
+mod lists;
 mod metrics;
 pub mod opa;
 mod overview;
@@ -27,6 +28,7 @@ use tokio_io_timeout::TimeoutStream;
 
 use self::body::Body;
 use self::bundles::Bundles;
+pub use self::lists::Told;
 pub use self::overview::Overview;
 use self::workers::Workers;
 use super::Device;
@@ -46,14 +48,17 @@ const SEND_BUFFER_BYTES: usize = 32_768;
 /// How often a crowded API looks whether the client of a long poll is still there.
 const CROWDED_LOOK: Duration = Duration::from_millis(100);
 const ANSWER_LIMIT: Duration = Duration::from_secs(5);
-/// Those of the bundles, one for health and one for status. Each leaves a heap of its own resident.
-pub const WORKERS: usize = bundles::WORKERS + 2;
+/// Those of the bundles and the lists, one for health and one for status. Each leaves a heap of its own resident.
+pub const WORKERS: usize = bundles::WORKERS + lists::WORKERS + 2;
+
+const LISTS: &str = "/lists/";
 
 type Reply = Response<Body>;
 
 struct Api {
     device: Device,
     bundles: Bundles,
+    lists: Workers,
     health: Workers,
     status: Workers,
     start: Mutex<ready::CatchUp>,
@@ -85,7 +90,8 @@ impl Client {
 pub async fn serve(listener: TcpListener, device: Device, memory_bytes: u64) {
     let (bundles, connections) = (Bundles::new(device.clone(), memory_bytes), watch::Sender::new(0));
     let [health, status] = [(); 2].map(|()| Workers::new(1, ANSWER_LIMIT));
-    let api = Arc::new(Api { device, bundles, health, status, start: Mutex::default(), connections });
+    let lists = Workers::new(lists::WORKERS, ANSWER_LIMIT);
+    let api = Arc::new(Api { device, bundles, lists, health, status, start: Mutex::default(), connections });
     loop {
         let Ok((stream, _)) = listener.accept().await else {
             // Out of descriptors or memory: trying again at once would spin.
@@ -146,6 +152,7 @@ async fn route(request: Parts, api: &Api, client: &Client) -> Reply {
     let overview = move || anyhow::Ok(Overview::new(handle.report()?, &data));
     let reply = match (path, path.strip_prefix("/bundles/")) {
         (_, Some(class)) => api.bundles.reply(class, &request.headers, client).await,
+        _ if path.starts_with(LISTS) => lists::answer(&path[LISTS.len()..], &request.uri, probe, &api.lists).await,
         ("/health", _) => api.health.run(move || probe.with_node(|_, _| text(StatusCode::OK, "ok"))).await,
         ("/ready", _) => ready::check(probe, &api.health, &api.start).await.map(|()| text(StatusCode::OK, "ok")),
         ("/status", _) => api.status.run(move || json(&overview()?)).await,
@@ -156,7 +163,7 @@ async fn route(request: Parts, api: &Api, client: &Client) -> Reply {
         ("/coverage", _) => api.status.run(move || json(&probe.coverage()?)).await,
         _ => Ok(text(
             StatusCode::NOT_FOUND,
-            "the paths are /status, /health, /ready, /metrics, /coverage and /bundles/CLASS",
+            "the paths are /status, /health, /ready, /metrics, /coverage, /bundles/CLASS and /lists/CLASS/ID",
         )),
     };
     reply.unwrap_or_else(|error| text(StatusCode::SERVICE_UNAVAILABLE, &format!("{error:#}")))

@@ -49,6 +49,7 @@ impl Overview {
         for (name, class) in &mut report.status.classes {
             class.active_since_unix_s = active_since(&Paths::beside(data).active(name), class);
         }
+        report.status.merge_lists();
         let opa_faults = report.opa_faults.take().unwrap_or_else(|| opa::saved_faults(data, &report.status));
         let mut retired_in_opa: BTreeSet<_> = opa_faults.keys().cloned().collect();
         retired_in_opa.retain(|name| report.status.classes.get(name).is_none_or(|class| class.version.is_none()));
