@@ -76,6 +76,7 @@ pub mod congestion;
 pub mod draw;
 #[cfg(feature = "lab")]
 pub mod lab;
+pub mod lists;
 pub mod mirror;
 pub mod node;
 mod offers;

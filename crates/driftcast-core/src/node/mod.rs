@@ -65,7 +65,6 @@ pub(crate) use journal::share_journal;
 pub use link::{Allowance, Burst, LinkConfig, LinkId, LinkKind, Listeners, Path, Quiet, Share, Silence, Traffic};
 pub use link::{MirrorState, Order, PeerFrame, PeerReport, SUBSCRIPTION_US, Stock, Template};
 pub use receipts::Receipts;
-pub use status::{Answer, Doubt, ListParts, ListReader, Verdict};
 pub use status::{ClassState, ClassStatus, LinkStatus, Progress, RolloutState, RolloutStatus, Status};
 pub use stocks::Supply;
 pub use timers::RETRY_US;

@@ -1,16 +1,14 @@
 //! What a node says about itself.
 
-mod list;
 mod rollout;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-pub use self::list::{Answer, Doubt, ListParts, ListReader, Verdict};
 pub use self::rollout::{RolloutState, RolloutStatus};
 use super::catalog::{Catalog, Class};
-use super::class::Doubt as ClassDoubt;
+use super::class::Doubt;
 use super::clock::{Clock, ClockTrust, millis};
 use super::dates::Dates;
 use super::files::Files;
@@ -18,6 +16,7 @@ use super::library::Library;
 use super::payloads::Payloads;
 use super::plan::{Setbacks, routes};
 use super::{LinkId, LinkKind, Profile};
+use crate::lists::ListParts;
 use crate::statement::{Draw, GroupName, Heartbeat, OpaClass, Release};
 use crate::{ClassName, Now, Timestamp, Uptime, Version};
 
@@ -281,8 +280,8 @@ impl Sources<'_> {
             ));
         }
         Some(match class.doubt()? {
-            ClassDoubt::LeftOut => suspicion(active),
-            ClassDoubt::Twin => {
+            Doubt::LeftOut => suspicion(active),
+            Doubt::Twin => {
                 format!("the issuer gives version {} to another bundle; publish the class again", active.version)
             }
         })
@@ -304,7 +303,7 @@ impl Sources<'_> {
         let (active, target) = (class.active.as_ref().filter(|active| !active.retires), class.targets().next());
         // A release that is on its way ends a dispute, but not the doubt about a bundle that may be a thief's.
         let is_open = target.is_none()
-            || class.doubt() == Some(ClassDoubt::LeftOut)
+            || class.doubt() == Some(Doubt::LeftOut)
             || active.is_some_and(|active| self.is_abandoned(active));
         let dispute = self.dispute(class).filter(|_| class.takes && is_open);
         let due = class.due().or(class.overdue(&ages.clock, now));
@@ -315,7 +314,7 @@ impl Sources<'_> {
         // A release that is not due yet leaves the class current, even if it does not fit.
         let shortage = shortage(class).filter(|_| target.or(due).is_some() || class.scheduled().is_none());
         // The issuer has named no other bundle, so the note alone gives the doubt.
-        let is_only_doubted = class.doubt() == Some(ClassDoubt::LeftOut)
+        let is_only_doubted = class.doubt() == Some(Doubt::LeftOut)
             && newest == class.active_version()
             && !active.is_some_and(|active| self.is_abandoned(active));
         let state = match active {

@@ -7,7 +7,8 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
-use driftcast_core::node::{Answer, Coverage, Event, ImportReport, Node, RETRY_US, Status};
+use driftcast_core::lists::Answer;
+use driftcast_core::node::{Coverage, Event, ImportReport, Node, RETRY_US, Status};
 use driftcast_core::parcel::OpenParcel;
 use driftcast_core::patch::list::Id;
 use driftcast_core::payload::PayloadSpec;

@@ -8,7 +8,8 @@ use std::sync::{Arc, Mutex, PoisonError, RwLock};
 use std::time::Duration;
 
 use anyhow::Result;
-use driftcast_core::node::{Answer, Doubt, ListReader, Status, Verdict};
+use driftcast_core::lists::{Answer, Doubt, ListReader, Verdict};
+use driftcast_core::node::Status;
 use driftcast_core::patch::list::Id;
 use driftcast_core::{ClassName, MAX_CLASSES, Uptime, Version};
 use driftcast_store::{Disk, Paths, RealDisk, locked};

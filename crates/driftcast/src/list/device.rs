@@ -7,7 +7,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::Args;
 use driftcast_core::ClassName;
-use driftcast_core::node::{Answer, Doubt, Status, Verdict};
+use driftcast_core::lists::{Answer, Doubt, Verdict};
+use driftcast_core::node::Status;
 use driftcast_core::patch::list::Id;
 use driftcast_store::Paths;
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use driftcast_core::node::{Answer, Doubt, Verdict};
+use driftcast_core::lists::{Answer, Doubt, Verdict};
 use driftcast_core::patch::list::Id;
 use driftcast_core::{ClassName, Version};
 use hyper::header::{CACHE_CONTROL, HeaderValue};

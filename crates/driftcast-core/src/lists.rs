@@ -5,7 +5,7 @@ use std::io;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClassState, ClassStatus, Progress, Status};
+use crate::node::{ClassState, ClassStatus, Progress, Status};
 use crate::patch::list::{self, Finding, Id, ListError, ListFile, Part};
 use crate::{Blob, ClassName, Version};
 
