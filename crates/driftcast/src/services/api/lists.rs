@@ -8,7 +8,6 @@ use driftcast_core::patch::list::Id;
 use driftcast_core::{ClassName, Version};
 use hyper::header::{CACHE_CONTROL, HeaderValue};
 use hyper::{StatusCode, Uri};
-use percent_encoding::percent_decode_str;
 use serde::Serialize;
 
 use super::workers::Workers;
@@ -69,7 +68,9 @@ fn status_of(verdict: &Verdict) -> StatusCode {
 
 fn question(rest: &str, uri: &Uri) -> Result<(ClassName, Id, Option<Duration>)> {
     let (list, id) = rest.split_once('/').context("the path is /lists/CLASS/ID")?;
-    let id = percent_decode_str(id).decode_utf8().context("the id is not UTF-8")?.parse()?;
+    // A path is escaped as a form is, except that these stand for themselves.
+    let id = id.replace('+', "%2B").replace('&', "%26").replace('=', "%3D");
+    let id = form_urlencoded::parse(id.as_bytes()).next().unwrap_or_default().0.parse()?;
     let mut max_age = None;
     for (name, value) in form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes()) {
         // A misspelt limit must not pass for none, nor an id with a question mark for a shorter one.
