@@ -9,6 +9,10 @@ use super::{fixes, joined, prefixed, shorter, whole};
 
 /// The rival forms of a patch this long each get a thread.
 const THREADED_BYTES: usize = 1 << 14;
+/// A device studies the old version afresh for each step, and may have hundreds to apply. So a study is at most this
+/// many times as long as the literals that it predicts, unless it is the shortest.
+const STUDY_PER_LITERAL: usize = 32;
+const SHORTEST_STUDY_BYTES: usize = 1 << 10;
 
 /// A zstd frame costs about this much however little has changed, and more for a longer version.
 const fn least_zstd_bytes(len: usize) -> usize {
@@ -68,7 +72,8 @@ pub(super) fn diff_within(old: &[u8], new: &[u8], max_len: usize) -> Option<Vec<
 fn small_patch(old: &[u8], new: &[u8], index: &Index, edits: &[Edit]) -> Vec<u8> {
     let mut literals = Literals::Bulk(whole::compress);
     let mut best = script::encode(old, new, edits, literals);
-    for sample_bytes in [0, 1 << 12, 1 << 14, 1 << 16] {
+    let longest = SHORTEST_STUDY_BYTES.max(STUDY_PER_LITERAL * script::literal_count(edits));
+    for sample_bytes in [0, SHORTEST_STUDY_BYTES, 1 << 12, 1 << 14, 1 << 16].into_iter().filter(|it| *it <= longest) {
         let patch = script::encode(old, new, edits, Literals::Modelled { sample_bytes });
         // Every device pays for the study in time, so it has to save something worth having.
         if patch.len() + patch.len() / 200 + sample_bytes / 16384 < best.len() {

@@ -24,10 +24,11 @@ const CHECKPOINT_SHARE: u64 = 3;
 /// A large checkpoint is also replaced once a new device would write this much to apply the steps after it. However
 /// small a step is, the device writes out the whole bundle for it, and may first study the old one.
 const REPLAY_MAX_BYTES: u64 = 512_000_000;
-/// For the same reason at most this many steps follow a large checkpoint, and twice as many a small one.
+/// At most this many steps follow a large checkpoint. Moving that cuts no device off, since the log stays.
 const REPLAY_MAX_STEPS: u64 = 64;
-/// A device that is further behind than this takes the checkpoint.
-const HISTORY_MAX_STEPS: usize = 1024;
+/// History is kept by its bytes. This only bounds the work on steps of a few bytes each, and is more than a slow beam
+/// brings in ten minutes.
+const HISTORY_MAX_STEPS: usize = 8192;
 
 /// The sizes of a checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -164,12 +165,12 @@ impl Layout {
     /// How much may follow the checkpoint. Moving a small one cuts off the devices that are behind it, so it waits
     /// until the steps cost a new device as much as the checkpoint itself.
     fn allowance(&self, bundle_bytes: u64) -> Allowance {
-        let (whole, steps) =
-            (self.checkpoint.compressed_bytes, REPLAY_MAX_STEPS.min(REPLAY_MAX_BYTES / bundle_bytes.max(1)));
+        let (whole, steps) = (self.checkpoint.compressed_bytes, REPLAY_MAX_BYTES / bundle_bytes.max(1));
         if self.is_small() {
-            Allowance { steps: 2 * steps, bytes: whole.clamp(CHECKPOINT_MIN_BYTES, STREAM_MAX_BYTES - whole) }
+            let steps = (2 * steps).min(HISTORY_MAX_STEPS as u64);
+            Allowance { steps, bytes: whole.clamp(CHECKPOINT_MIN_BYTES, STREAM_MAX_BYTES - whole) }
         } else {
-            Allowance { steps, bytes: whole / CHECKPOINT_SHARE }
+            Allowance { steps: steps.min(REPLAY_MAX_STEPS), bytes: whole / CHECKPOINT_SHARE }
         }
     }
 

@@ -41,8 +41,15 @@ fn the_stream_always_covers_a_hundred_steps_and_the_statement_stays_short() {
 #[test]
 fn a_small_checkpoint_stays_in_the_stream_and_well_behind_the_newest_version() {
     for layout in layouts(SMALL, vec![300; 1000]).skip(40) {
-        assert!(layout.opens_with_checkpoint() && (40..=128).contains(&layout.steps().count()), "{layout:?}");
+        let step_bytes = 300 * layout.steps().count() as u64;
+        assert!(layout.opens_with_checkpoint() && (12_000..=SMALL.compressed_bytes).contains(&step_bytes), "{layout:?}");
     }
+}
+
+#[test]
+fn tiny_steps_are_kept_for_as_long_as_they_cost_less_than_the_checkpoint() {
+    assert_eq!(after(SMALL, vec![35; 1400]).log_start, 0);
+    assert_eq!(after(LIST, vec![35; 4000]).log_start, 0);
 }
 
 #[test]
