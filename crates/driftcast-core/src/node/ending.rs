@@ -16,6 +16,8 @@ pub struct Ending {
     pub bytes: Bytes,
     /// How far from the end each step in those starts, nearest first.
     pub step_starts: Vec<usize>,
+    /// The length of the last step, however long that is.
+    pub last_step_bytes: Option<u64>,
 }
 
 /// How far a job has got with a payload's [`Ending`].
@@ -42,10 +44,13 @@ impl Ending {
             let start = steps.len();
             encoding::take::<&[u8]>(&mut steps).map(|_| start)
         });
-        let mut step_starts: Vec<_> = starts.filter(|start| *start <= MAX_ENDING_BYTES).collect();
+        let mut step_starts: Vec<_> = starts.collect();
         step_starts.reverse();
+        let last_step_bytes = step_starts.first().map(|start| *start as u64);
+        step_starts.retain(|start| *start <= MAX_ENDING_BYTES);
+        step_starts.shrink_to_fit();
         let bytes = memo::share(Bytes::copy_from_slice(last(MAX_ENDING_BYTES)));
-        Self { len: all.len() as u64, hasher: Sha256::new_with_prefix(all), bytes, step_starts }
+        Self { len: all.len() as u64, hasher: Sha256::new_with_prefix(all), bytes, step_starts, last_step_bytes }
     }
 
     /// Whether the bytes that were read, followed by `rest`, have the payload's signed digest. It hashes only `rest`.

@@ -31,9 +31,8 @@ fn a_newcomer_finishes_although_the_checkpoint_moves_faster_than_the_beam_sends_
 }
 
 #[test]
-#[should_panic = "an open bug"]
 fn a_newcomer_that_must_start_again_between_revocations_finishes_in_ten_minutes() {
-    assert!(first_miss(18, true).is_none(), "an open bug");
+    assert!(first_miss(18, true).is_none());
 }
 
 #[test]

@@ -123,9 +123,8 @@ fn a_second_revocation_of_the_same_class_leaves_the_first_ahead_of_routine_news(
 }
 
 #[test]
-#[should_panic = "an open bug"]
 fn a_revocation_brings_the_routine_bundle_before_it_ahead_of_routine_news() {
-    assert!(patch_after_whole_bundle_arrives(false), "an open bug");
+    assert!(patch_after_whole_bundle_arrives(false));
 }
 
 /// Whether a truck that has neither gets a large bundle and the urgent patch after it, as the issuer makes them.
@@ -184,9 +183,8 @@ fn routine_steps_after_tiny_revocations_go_after_the_revocation_of_another_class
 }
 
 #[test]
-#[should_panic = "an open bug"]
 fn routine_steps_before_small_revocations_go_after_the_revocation_of_another_class() {
-    assert!(revocation_arrives_beside_steps([(24_000, false), (400, true)]), "an open bug");
+    assert!(revocation_arrives_beside_steps([(24_000, false), (400, true)]));
 }
 
 /// Whether a large revocation arrives while three other classes get steps of these sizes and urgencies.
@@ -209,7 +207,6 @@ fn revocation_arrives_beside_steps(steps: [(usize, bool); 2]) -> bool {
 }
 
 #[test]
-#[should_panic = "an open bug"]
 fn a_revocation_that_is_too_large_leaves_room_for_a_large_old_one() {
     let mut sky = Sky::new(BEAMS[0]);
     let old = sky.publish("badges", 100_000, true);
@@ -217,7 +214,7 @@ fn a_revocation_that_is_too_large_leaves_room_for_a_large_old_one() {
     sky.publish("list", 900_000, true);
     sky.age(0);
     sky.listen(600);
-    assert!(sky.truck.has(&old), "an open bug");
+    assert!(sky.truck.has(&old));
 }
 
 #[test]
@@ -250,9 +247,8 @@ fn an_urgent_rollback_reaches_a_truck_that_has_only_the_wrong_bundle() {
 }
 
 #[test]
-#[should_panic = "an open bug"]
 fn a_rollback_past_a_bundle_and_a_step_that_the_sender_never_had_goes_before_routine_news() {
-    assert!(rollback_past_unknown_bundle_arrives(true, 0), "an open bug");
+    assert!(rollback_past_unknown_bundle_arrives(true, 0));
 }
 
 #[test]
@@ -289,9 +285,8 @@ fn an_old_bundle_that_is_made_urgent_goes_before_routine_news() {
 }
 
 #[test]
-#[should_panic = "an open bug"]
 fn an_old_bundle_that_is_made_urgent_beside_another_revocation_goes_before_routine_news() {
-    assert!(old_bundle_made_urgent_arrives(true), "an open bug");
+    assert!(old_bundle_made_urgent_arrives(true));
 }
 
 #[test]

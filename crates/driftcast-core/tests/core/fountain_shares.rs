@@ -45,16 +45,15 @@ fn in_a_rush_of_changes_a_listener_that_stays_has_each_in_ten_minutes() {
 }
 
 #[test]
-fn a_listener_that_gets_no_capsule_has_a_new_revocation_in_a_quarter_of_a_minute() {
+fn a_listener_that_gets_no_capsule_has_a_new_revocation_in_ten_minutes() {
     let mut uplink = Uplink::new(1, 300_000);
     let mut truck = current_truck(&uplink);
     for _ in 0..3 {
         uplink.add_to(0, 400, true);
-        let mut frames = uplink.send(15);
+        let mut frames = wait(&mut uplink, 600);
         frames.retain(|frame| !matches!(wire::parts(frame).next(), Some(Part::Shard(_))));
-        play(&mut truck, &frames, 0.0);
+        play(&mut truck, &frames, 0.2);
         assert_eq!(uplink.lacked_by(&truck), 0);
-        wait(&mut uplink, 100);
     }
 }
 

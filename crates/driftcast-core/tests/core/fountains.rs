@@ -328,7 +328,6 @@ fn a_busy_fountain_leaves_the_steps_before_a_revocation_their_minimum_share() {
 }
 
 #[test]
-#[should_panic = "an open bug"]
 fn a_busy_fountain_leaves_the_steps_before_a_revocation_half_of_the_beam() {
-    assert!(lacked_from_far_behind(270) == 0, "an open bug");
+    assert!(lacked_from_far_behind(270) == 0);
 }

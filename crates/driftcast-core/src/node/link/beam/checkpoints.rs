@@ -3,8 +3,6 @@
 //! It goes on with one that has been replaced until those who began it are done. Otherwise a class that moves its
 //! checkpoint faster than the beam sends it would never reach a newcomer.
 
-use driftcast_patch::log::FORMER_CHECKPOINTS;
-
 use super::demand::typical_bytes;
 use super::item::{Item, Sent};
 use crate::node::catalog::Class;
@@ -28,29 +26,19 @@ pub fn or_former(own: Item, release: &Release, view: View<'_>, sent: &[Sent<'_>]
     Item { statement: statement.clone(), payload: spec, until_bytes, ..own }
 }
 
-/// Whether a release has lately gone back past a version with another checkpoint. A device that began with that version
+/// Whether a release may lately have gone back past a version with another checkpoint. A device that began with that version
 /// has nothing to go back to, so it needs the whole bundle although it was current.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Strands {
-    No,
-    /// It has gone back, but this node does not know past what. Most often it is only steps, or a rollout.
-    Perhaps,
-    Yes,
-}
-
-pub fn strands(release: &Release, view: View<'_>) -> Strands {
+pub fn may_strand(release: &Release, view: View<'_>) -> bool {
     let skips_own_stage = release.staged().is_some_and(|staged| staged.tip() == release.position());
-    let Some(gap) = recent_gap(release).filter(|_| !skips_own_stage) else { return Strands::No };
     let undone =
         earlier(release, view).filter(|it| it.tip() > release.log_start && release.offset_of(it.tip()).is_none());
     // A device with a staged bundle also keeps the general one.
-    match undone.max_by_key(|it| it.version).map(Release::general_body) {
-        // A version that restarts the log takes one position, and any step takes more than all that can be undone.
-        None if gap.len <= FORMER_CHECKPOINTS as u64 && typical_bytes(release) == 0 => Strands::Yes,
-        None => Strands::Perhaps,
-        Some(undone) if undone.checkpoint.payload == release.checkpoint.payload => Strands::No,
-        Some(_) => Strands::Yes,
-    }
+    let strands = match undone.max_by_key(|it| it.version).map(Release::general_body) {
+        // A patch after a gap has most often only ended a rollout.
+        None => typical_bytes(release) == 0,
+        Some(undone) => undone.checkpoint.payload != release.checkpoint.payload,
+    };
+    strands && recent_gap(release).is_some() && !skips_own_stage
 }
 
 /// Whether a release only makes an old bundle urgent. Most devices have that, and the others may need all of it.

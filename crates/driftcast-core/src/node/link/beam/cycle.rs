@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use super::shares::OPENING_GAP_S;
+use super::unit::OPENING_GAP_S;
 use crate::node::link::LinkConfig;
 use crate::payload::{Geometry, SUBTREE_LEAVES, Span};
 use crate::wire;

@@ -4,7 +4,7 @@
 //! its size and by the chance that it comes whole. `journal/bugs/beam-starves-heartbeats.md` has the figures.
 
 use super::item::Item;
-use super::shares::PROMISE_S;
+use super::unit::PROMISE_S;
 use crate::node::link::{LinkConfig, Traffic, View};
 use crate::statement::{Kind, Statement};
 

@@ -2,7 +2,7 @@
 
 use super::cycle;
 use super::shards::Offer;
-use super::shares::{Group, Need};
+use super::unit::Need;
 use crate::Version;
 use crate::node::link::{LinkConfig, Traffic};
 use crate::payload::PayloadSpec;
@@ -61,8 +61,8 @@ impl Item {
         (self.traffic, self.statement.head().version)
     }
 
-    /// What `group` needs of this item, which is at `place` in the schedule.
-    pub fn need(&self, place: usize, group: Group, config: &LinkConfig) -> Need {
+    /// The need for so many `bytes` of this item, which is at `place` in the schedule.
+    pub fn need(&self, place: usize, bytes: u64, config: &LinkConfig) -> Need {
         let frame_s = |len: usize| config.airtime_us(len) as f64 / 1e6;
         let airtime_s = |it: &Statement| it.pieces().iter().map(|piece| frame_s(piece.len())).sum::<f64>();
         let (statement_s, before_s) = (airtime_s(&self.statement), self.before.iter().map(airtime_s).sum::<f64>());
@@ -70,16 +70,7 @@ impl Item {
         let opening_s = statement_s + 8.0 * anchor_bytes as f64 / config.rate_bps as f64;
         let (symbol_s, opening_s) = self.payload.map_or((0.0, 0.0), |it| (frame_s(it.symbol_size as usize), opening_s));
         let byte_s = frame_s(config.mtu) / config.mtu as f64;
-        let airtime_s = CHAIN_ROUNDS * before_s + statement_s + group.bytes as f64 * byte_s;
-        let later_s = group.later_bytes as f64 * byte_s;
-        Need {
-            item: place,
-            group,
-            airtime_s,
-            later_s,
-            frame_s: statement_s.max(symbol_s),
-            opening_s,
-            is_promised: false,
-        }
+        let airtime_s = CHAIN_ROUNDS * before_s + statement_s + bytes as f64 * byte_s;
+        Need { item: place, bytes, airtime_s, frame_s: statement_s.max(symbol_s), opening_s }
     }
 }

@@ -6,19 +6,22 @@
 mod checkpoints;
 mod cycle;
 mod demand;
-mod first;
 mod fountain;
 mod heartbeats;
 mod item;
+mod ladder;
 mod lane;
 mod plain;
+mod ranking;
 mod reservations;
 mod rotation;
 mod schedule;
 mod shards;
 mod shares;
+mod shortcuts;
 mod takeover;
 mod turns;
+mod unit;
 mod urgency;
 
 use std::sync::Arc;

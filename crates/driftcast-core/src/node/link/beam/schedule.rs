@@ -4,15 +4,15 @@ use super::demand::{self, Demand, Terms};
 use super::heartbeats;
 use super::item::Item;
 use super::shards::Offer;
-use super::shares::{self, Lack, Need};
-use super::takeover;
+use super::unit::{Need, Waiting};
+use super::urgency::Urgency;
+use super::{shares, takeover};
 use crate::node::link::{LinkConfig, View};
 
 /// A need whose minimum share is this much of its item's share has no airtime to spare. The item is then cut for it, up
-/// to a size beyond which longer cycles save little. That is in vain if even its lean minimum share is so many times
-/// the share.
+/// to a size beyond which longer cycles save little. That is in vain if its minimum share is so many times the share.
 const TIGHT_PART: f64 = 0.6;
-const HOPELESS_SHARES: f64 = 1.8;
+const HOPELESS_SHARES: f64 = 3.0;
 const TIGHT_BYTES: u64 = 1200;
 /// The least share of a fast lane. With many of them, a short pass would bring only the start of each one's cycle.
 const FAST_SHARE: f64 = 0.1;
@@ -23,24 +23,23 @@ const LEAST_CAPSULE_PART: f64 = 0.7;
 const SHORT_CAPSULE_PART: f64 = 0.8;
 /// Such a capsule is sent only if it holds twice the typical need, and this many steps of any size that it has.
 const CAPSULE_STEPS: u64 = 8;
-/// After the first of these counts of shards, whoever was listening has the capsule. So until the second count, the
-/// plain lane has half of the revocation's share, for newcomers and others whom the capsule does not serve.
-const ENCORE_SHARDS: [u64; 2] = [6, 14];
 
 /// What to send, and its shares.
 pub fn schedule(view: View<'_>, config: &LinkConfig, terms: Terms<'_>) -> Vec<Item> {
     let heartbeats = heartbeats::item(view, config);
     let config = &heartbeats.as_ref().map_or(*config, |item| heartbeats::rest_of_beam(item, config));
-    let Demand { mut items, needs, most_urgent } = demand::demand(view, config, terms);
-    let min_shares = takeover::min_shares(view, config, terms, &mut items, &needs);
-    items.iter_mut().zip(shares::shares(&needs, &min_shares, most_urgent)).for_each(|(item, share)| item.share = share);
-    let (revocations, others): (Vec<&Need>, Vec<_>) = needs.iter().partition(|need| need.lacks(Lack::Revocation));
+    let urgency = Urgency::new(view.catalog, demand::releases(view));
+    let mut demand = demand::demand(view, config, terms, &urgency);
+    let min_shares = takeover::min_shares(view, config, terms, &urgency, &mut demand);
+    let Demand { mut items, units, waiting } = demand;
+    let shares = shares::shares(&units, &waiting, &min_shares, urgency.most_share());
+    items.iter_mut().zip(shares).for_each(|(item, share)| item.share = share);
     // A reserve pays only for what every listener can use.
     let has_capsules = !terms.holds_back && !terms.listeners.are_plain;
-    for need in revocations {
+    for Waiting { group, need, .. } in &waiting {
         let item = &mut items[need.item];
         // Where the plain lane is quick enough, it keeps its share, since it also serves newcomers.
-        let is_scarce = need.ample_share() > 1.0;
+        let is_scarce = need.ample_share(group) > 1.0;
         let capsule = (has_capsules && is_scarce)
             .then(|| capsule(view, config, terms, item, need, min_shares[need.item]))
             .flatten();
@@ -48,11 +47,11 @@ pub fn schedule(view: View<'_>, config: &LinkConfig, terms: Terms<'_>) -> Vec<It
         item.is_fast = item.share >= FAST_SHARE;
         items.extend(capsule);
     }
-    for need in others {
+    for need in units.iter().flat_map(|unit| &unit.needs) {
         let item = &mut items[need.item];
-        if need.min_share() >= TIGHT_PART * item.share && need.lean_min_share() < HOPELESS_SHARES * item.share {
+        if (TIGHT_PART * item.share..HOPELESS_SHARES * item.share).contains(&need.min_share()) {
             item.is_tight = true;
-            item.need_bytes = item.need_bytes.max(need.group.bytes.min(TIGHT_BYTES));
+            item.need_bytes = item.need_bytes.max(need.bytes.min(TIGHT_BYTES));
         }
     }
     items.extend(heartbeats);
@@ -77,17 +76,14 @@ fn capsule(
     let most_part = if is_short { SHORT_CAPSULE_PART } else { 1.0 };
     let share = (most_part * plain.share).min(plain.share - min_share.max(need.min_share()));
     // A few revocations in a row make the typical need several steps, but put no more listeners beyond the reach.
-    let least_bytes = if is_short { CAPSULE_STEPS * need.group.bytes.min(offer.largest_step_bytes) } else { 0 };
-    let reaches = offer.reach_bytes() >= least_bytes.max(need.group.bytes * if is_short { 2 } else { 1 });
+    let least_bytes = if is_short { CAPSULE_STEPS * need.bytes.min(offer.largest_step_bytes) } else { 0 };
+    let reaches = offer.reach_bytes() >= least_bytes.max(need.bytes * if is_short { 2 } else { 1 });
     // Newcomers would take several times as long, and the others gain under a second.
     let has_newcomers = release.opens_with_checkpoint && !terms.listeners.are_enrolled;
     let slows_newcomers = has_newcomers && offer.reach_bytes() < plain.payload?.len;
     if !reaches || slows_newcomers || share < FAST_SHARE.max(LEAST_CAPSULE_PART * plain.share) {
         return None;
     }
-    let sent_bytes = terms.sent.iter().find(|(item, _)| item.capsule.as_ref() == Some(&offer)).map_or(0, |it| it.1);
-    let [start, end] = ENCORE_SHARDS.map(|count| count * (offer.frame_bytes() + config.frame_overhead) as u64);
-    let share = if (start..end).contains(&sent_bytes) { plain.share / 2.0 } else { share };
-    let until_bytes = [start, end].into_iter().filter(|bytes| sent_bytes < *bytes).chain(plain.until_bytes).min();
+    let until_bytes = plain.until_bytes;
     Some(Item { capsule: Some(offer), share, is_fast: true, until_bytes, ..Item::of(&plain.statement, plain.traffic) })
 }

@@ -3,11 +3,11 @@
 
 use std::collections::BTreeSet;
 
-use super::demand::{self, BACKLOG, Terms};
-use super::first::{self, Claim};
+use super::demand::{self, Demand, Terms};
 use super::fountain::{FountainShape, LONGEST_GAP_US, OnAir};
 use super::item::Item;
-use super::shares::{self, Group, Lack, MOST_MIN_SHARES, Need, Wish, raise};
+use super::ranking::{self, MOST_MIN_SHARES, Wish, raise};
+use super::unit::{BACKLOG, Group, Lack, Need, ROOM_S, Rank, Unit, Waiting};
 use super::urgency::{HOUR_S, NEWS_S, Urgency};
 use crate::node::job::fountain::LEAST_ENTRIES;
 use crate::node::link::{LinkConfig, Traffic, View};
@@ -19,7 +19,7 @@ use crate::statement::{Kind, Release};
 const HASTES: [(f64, f64); 2] = [(RECENT_S, 8.0), (NEWS_S, 2.5)];
 const RECENT_S: f64 = 0.5 * HOUR_S;
 /// This earns the largest minimum share, and leaves room for roots.
-const MOST_AIRTIME_S: f64 = 0.96 * shares::ROOM_S;
+const MOST_AIRTIME_S: f64 = 0.96 * ROOM_S;
 /// The fountain has the revocations too, so haste may raise the minimum shares to more than they otherwise take.
 const MOST_WITH_HASTE: f64 = 0.99;
 /// They take less beside a new root or a revocation that it lacks.
@@ -32,18 +32,25 @@ pub fn min_shares(
     view: View<'_>,
     config: &LinkConfig,
     terms: Terms<'_>,
-    items: &mut Vec<Item>,
-    needs: &[Need],
+    urgency: &Urgency<'_>,
+    demand: &mut Demand,
 ) -> Vec<f64> {
     let is_allowed = !terms.holds_back && !terms.listeners.are_plain;
-    let plain = shares::min_shares(needs, items.len());
-    let Some(takeover) = is_allowed.then(|| Takeover::of(view, config, items, needs)).flatten() else { return plain };
+    let plain = ranking::min_shares(&demand.units, &demand.waiting, demand.items.len());
+    let Some(takeover) = is_allowed.then(|| Takeover::of(view, config, urgency, demand)).flatten() else {
+        return plain;
+    };
     let is_kept = takeover.served.iter().all(|it| plain[it.need.item] >= 0.99 * it.need.min_share());
     if is_kept && !takeover.is_rush() {
         return plain;
     }
-    items.push(Item { is_fast: true, ..Item::of(takeover.on_air.description.statement(), Traffic::Ordinary) });
-    takeover.min_shares(shares::all_fit(needs, items.len()))
+    let item = Item { is_fast: true, ..Item::of(takeover.on_air.description.statement(), Traffic::Ordinary) };
+    let min_shares = takeover.min_shares(ranking::all_fit(&demand.units, demand.items.len()));
+    // Its changes need no haste in their own lanes.
+    let served = takeover.served.iter().map(|it| Unit::of(Group { lack: Lack::Backlog, ..it.group }, it.need));
+    demand.units = served.chain(takeover.unserved).collect();
+    demand.items.push(item);
+    min_shares
 }
 
 /// What a listener lacks of the fountain's content.
@@ -79,6 +86,7 @@ impl Carried<'_> {
 
 /// A need that the fountain meets.
 struct Served {
+    group: Group,
     need: Need,
     /// The age of its release.
     age_s: f64,
@@ -87,21 +95,25 @@ struct Served {
 struct Takeover<'a> {
     on_air: &'a OnAir,
     config: &'a LinkConfig,
-    urgency: Urgency<'a>,
+    urgency: &'a Urgency<'a>,
     releases: Vec<Carried<'a>>,
     served: Vec<Served>,
-    unserved: Vec<Need>,
-    /// The fountain's claim beside a revocation that it lacks, if it has more of them than lanes could bring.
-    claim: Option<Claim>,
+    /// The units, without the needs that it meets.
+    unserved: Vec<Unit>,
+    waiting: &'a [Waiting],
+    /// What the pressing revocations keep whose listeners lack more than it has.
+    kept: f64,
+    /// The fountain's rank. It has a claim beside a revocation that it lacks, if it has more of them than lanes could bring.
+    rank: Rank,
     /// The fountain's place, which is after all other items.
     place: usize,
 }
 
 impl<'a> Takeover<'a> {
     /// `None` unless the edition fits the beam's frames, the beam is crowded, and the edition has some of its releases.
-    fn of(view: View<'a>, config: &'a LinkConfig, items: &[Item], needs: &[Need]) -> Option<Self> {
+    fn of(view: View<'a>, config: &'a LinkConfig, urgency: &'a Urgency<'a>, demand: &'a Demand) -> Option<Self> {
+        let Demand { items, units, waiting } = demand;
         let (on_air, shape) = view.fountain.zip(FountainShape::of(config))?;
-        let urgency = Urgency::new(view.catalog, demand::releases(view));
         let releases = Vec::from_iter(demand::releases(view).map(|release| {
             let is_newest = |spec| release.payloads().next() == Some(&spec);
             let item =
@@ -112,71 +124,80 @@ impl<'a> Takeover<'a> {
         let suits = releases.len() >= shape.least_classes
             && count >= LEAST_ENTRIES
             && on_air.description.symbol_size <= shape.symbol_size;
-        let serve = |need: Need| {
+        // The age of the release, if the fountain has all that is needed of it.
+        let serves = |need: &Need| {
             let &Carried { age_s, entry, .. } = releases.iter().find(|it| it.item == Some(need.item))?;
             let is_in_next_edition = age_s <= LONGEST_GAP_US as f64 / 1e6;
             let bytes = entry.map(Entry::ending_bytes).or(is_in_next_edition.then_some(shape.most_ending_bytes()))?;
-            (need.group.bytes <= bytes).then_some(Served { need, age_s })
+            (need.bytes <= bytes).then_some(age_s)
         };
-        let news_fit =
-            shares::all_fit(needs.iter().filter(|it| it.lacks(Lack::News) && it.can_have_min_share()), items.len());
+        let is_served = |unit: &&Unit| unit.needs.iter().all(|need| serves(need).is_some());
+        let news_fit = ranking::all_fit(units.iter().filter(|it| it.is_news() && it.fits()), items.len());
         // A revocation that the fountain lacks may leave it next to nothing, so the others then keep their own lanes.
-        let has_rival = needs.iter().any(|it| is_claimed(it, &items[it.item]) && serve(*it).is_none());
-        let small = Vec::from_iter(needs.iter().copied().filter(|it| serve(*it).is_some()));
-        let keeps_lanes = has_rival && first::all_fit(&small, items.len());
-        let has_lane = |need: &Need| need.lacks(Lack::Revocation) || (keeps_lanes && need.group.claim.is_some());
+        let has_rival = units
+            .iter()
+            .any(|it| it.group.has_claim() && it.group.is_typical && !is_roots(it, items) && !is_served(&it));
+        let keeps_lanes =
+            has_rival && ranking::claims_fit(&Vec::from_iter(units.iter().filter(is_served).cloned()), items.len());
         let (mut served, mut unserved) = (Vec::new(), Vec::new());
-        for need in needs {
-            match serve(*need).filter(|_| !has_lane(need)) {
-                Some(it) => served.push(it),
-                None => {
-                    unserved.push(Need { is_promised: outranks_fountain(need, &items[need.item], news_fit), ..*need })
+        for unit @ &Unit { group, airtime_s, .. } in units {
+            let mut needs = Vec::new();
+            for &need in &unit.needs {
+                match serves(&need).filter(|_| !(keeps_lanes && group.has_claim())) {
+                    Some(age_s) => served.push(Served { group, need, age_s }),
+                    None => needs.push(need),
                 }
             }
+            let group = Group { is_promised: outranks_fountain(unit, items, news_fit), ..group };
+            unserved.extend((!needs.is_empty()).then_some(Unit { group, needs, airtime_s }));
         }
-        let claim = served.iter().filter_map(|it| it.need.group.claim).min().filter(|_| has_rival);
-        suits.then_some(Self { on_air, config, urgency, releases, served, unserved, claim, place: items.len() })
+        let claims = served.iter().filter(|it| has_rival && it.group.has_claim());
+        let rank = claims.map(|it| it.group.rank).fold(Rank::Routine, Rank::min);
+        let kept = ranking::kept_share(waiting.iter().filter(|it| it.need.bytes > 0 && serves(&it.need).is_none()));
+        let place = items.len();
+        suits.then_some(Self { on_air, config, urgency, releases, served, unserved, waiting, kept, rank, place })
     }
 
-    /// `all_fit` says whether every need is promised its minimum share.
+    /// `all_fit` says whether every unit is promised its minimum shares.
     fn min_shares(&self, all_fit: bool) -> Vec<f64> {
-        let with = |own: &[Need], is_counted: &dyn Fn(&&Need) -> bool| {
-            shares::min_shares(
-                &Vec::from_iter(self.unserved.iter().filter(is_counted).chain(own).copied()),
-                self.place + 1,
-            )
+        let with = |own: &[Unit], is_counted: &dyn Fn(&&Unit) -> bool| {
+            let units = Vec::from_iter(self.unserved.iter().filter(is_counted).chain(own).cloned());
+            ranking::min_shares(&units, self.waiting, self.place + 1)
         };
-        let rounds = Need { opening_s: self.on_air.round_s(self.config), ..self.need(Lack::News, 0.0) };
+        let group = Group { lack: Lack::News, is_pressing: true, ..BACKLOG };
+        let rounds = Need { opening_s: self.on_air.round_s(self.config), ..self.need(0.0) };
         if self.left_out_s() < HEAD_START_S {
-            return with(&[rounds], &|_| true);
+            return with(&[Unit::of(group, rounds)], &|_| true);
         }
         // Beside a new root, or a revocation that is too large for it, the fountain is only ordinary news.
         let goes_first = self.left_out_s() >= NEWS_S;
-        let rounds = Need { is_promised: goes_first, ..rounds };
-        let news = Need { is_promised: goes_first, ..self.need(Lack::News, self.airtime_s(NEWS)) };
-        let news = Need { group: Group { claim: self.claim, is_typical: true, ..news.group }, ..news };
-        let all = with(&[rounds, news, self.need(Lack::Changes, self.airtime_s(CONTENT))], &|_| true);
-
-        let is_news = |it: &&Need| it.group.is_typical && it.lacks(Lack::News) && it.can_have_min_share();
-        let news_fit = shares::all_fit(self.unserved.iter().filter(is_news).chain([&news]), self.place + 1);
-        let is_promised = |it: &&Need| {
-            all_fit || it.is_promised || it.group.claim.is_some() || it.is_small_change() || (news_fit && is_news(it))
+        let first = Group { is_promised: goes_first, ..group };
+        let news = Group { rank: self.rank, is_typical: true, is_young: self.urgency.has_young_revocation(), ..first };
+        let own = |changes: Lacked| {
+            let changes = Unit::of(Group { lack: Lack::Changes, ..group }, self.need(self.airtime_s(changes)));
+            [Unit::of(news, self.need(self.airtime_s(NEWS))), Unit::of(first, rounds), changes]
         };
-        let changes = if all_fit { CONTENT } else { LATEST };
-        let mut min_shares = with(&[rounds, news, self.need(Lack::Changes, self.airtime_s(changes))], &is_promised);
+        let all = with(&own(CONTENT), &|_| true);
+
+        let own = own(if all_fit { CONTENT } else { LATEST });
+        let is_news = |it: &&Unit| it.group.is_typical && it.is_news() && it.fits();
+        let news_fit = ranking::all_fit(self.unserved.iter().filter(is_news).chain(&own[..1]), self.place + 1);
+        let is_promised = |it: &&Unit| {
+            let is_small = it.small_changes().count() == it.needs.len();
+            all_fit || it.group.is_promised || it.group.has_claim() || is_small || (news_fit && is_news(it))
+        };
+        let mut min_shares = with(&own, &is_promised);
         let limit = if goes_first { MOST_WITH_HASTE } else { MOST_BESIDE_URGENT };
-        self.wishes(goes_first).iter().for_each(|wish| raise(&mut min_shares, wish, limit));
+        // What the promised minimum shares leave goes to haste, and then to the lanes of revocations.
+        if goes_first {
+            let hastes = HASTES.map(|(age_s, haste)| haste * self.airtime_s(Lacked { age_s, ..LATEST }));
+            let haste = self.need(hastes.into_iter().fold(0.0, f64::max)).min_share();
+            raise(&mut min_shares, &[(self.place, haste.min(1.0 - self.kept))].into(), limit);
+        }
+        let lanes = self.waiting.iter().map(|it| (it.need.item, it.group.weight * it.need.quick_share()));
+        raise(&mut min_shares, &lanes.collect(), limit);
         raise(&mut min_shares, &all.iter().copied().enumerate().collect(), all.iter().sum());
         min_shares
-    }
-
-    /// What the promised minimum shares leave goes to haste, and then to the lanes of revocations.
-    fn wishes(&self, has_haste: bool) -> [Wish; 2] {
-        let hastes = HASTES.map(|(age_s, haste)| haste * self.airtime_s(Lacked { age_s, ..LATEST }));
-        let min_share = self.need(Lack::News, hastes.into_iter().fold(0.0, f64::max)).min_share();
-        let revocations = self.unserved.iter().filter(|it| it.lacks(Lack::Revocation));
-        let revocations = revocations.map(|it| (it.item, it.group.weight * it.quick_share()));
-        [Wish::from_iter(has_haste.then_some((self.place, min_share))), revocations.collect()]
     }
 
     /// In how many minutes within this age changes have come. A batch counts once, since it says nothing of what follows.
@@ -190,8 +211,9 @@ impl<'a> Takeover<'a> {
     fn is_rush(&self) -> bool {
         let is_fast = |age_s: f64| self.busy_minutes(age_s) as f64 >= LEAST_ENTRIES as f64 * (age_s / RECENT_S).sqrt();
         let mut news = Wish::new();
-        for Served { need, .. } in self.served.iter().filter(|it| it.need.group.is_typical && it.age_s < NEWS_S) {
-            shares::wish_for(&mut news, need.item, need.min_share());
+        for Served { need, .. } in self.served.iter().filter(|it| it.group.is_typical && it.age_s < NEWS_S) {
+            let wished = news.entry(need.item).or_default();
+            *wished = need.min_share().max(*wished);
         }
         (is_fast(RECENT_S) || is_fast(NEWS_S))
             && news.into_values().fold(1.0, f64::min) * self.releases.len() as f64 > MOST_MIN_SHARES
@@ -204,9 +226,8 @@ impl<'a> Takeover<'a> {
         left_out.map(|it| self.urgency.urgent_age_s(it.release)).chain(roots_s).fold(f64::INFINITY, f64::min)
     }
 
-    fn need(&self, lack: Lack, airtime_s: f64) -> Need {
-        let (group, airtime_s) = (Group { lack, is_pressing: true, ..BACKLOG }, airtime_s.min(MOST_AIRTIME_S));
-        Need { item: self.place, group, airtime_s, later_s: 0.0, frame_s: 0.0, opening_s: 0.0, is_promised: false }
+    fn need(&self, airtime_s: f64) -> Need {
+        Need { item: self.place, airtime_s: airtime_s.min(MOST_AIRTIME_S), ..Need::default() }
     }
 
     fn airtime_s(&self, lacked: Lacked) -> f64 {
@@ -218,15 +239,14 @@ impl<'a> Takeover<'a> {
     }
 }
 
-/// Whether most listeners need this of a release for a revocation that is news.
-fn is_claimed(need: &Need, item: &Item) -> bool {
-    need.group.claim.is_some() && need.group.is_typical && item.statement.head().kind != Kind::Root
+fn is_roots(unit: &Unit, items: &[Item]) -> bool {
+    unit.needs.iter().any(|need| items[need.item].statement.head().kind == Kind::Root)
 }
 
 /// The fountain is of no use without the roots, so it must not take their room. Nor may it take that of the steps to the
 /// newest revocation. Few listeners lack the checkpoint before those steps, so that goes first only if all the news fits.
-fn outranks_fountain(need: &Need, Item { statement, payload, .. }: &Item, news_fit: bool) -> bool {
-    let is_rare = need.lacks(Lack::Backlog) || (need.lacks(Lack::News) && !need.group.is_typical && !news_fit);
-    let is_whole = is_rare && payload.is_some_and(|spec| spec.len == need.group.bytes);
-    statement.head().kind == Kind::Root || (need.group.is_pressing && !is_whole)
+fn outranks_fountain(unit: &Unit, items: &[Item], news_fit: bool) -> bool {
+    let is_rare = unit.group.lack == Lack::Backlog || (unit.is_news() && !unit.group.is_typical && !news_fit);
+    let has_whole = unit.needs.iter().any(|need| items[need.item].payload.is_some_and(|spec| spec.len == need.bytes));
+    is_roots(unit, items) || (unit.group.is_pressing && !(is_rare && has_whole))
 }

@@ -2,14 +2,13 @@
 //!
 //! Ages count up to the newest heartbeat, so that a schedule depends neither on this device's clock nor on any other date.
 
-use super::first::Age;
-use super::shares::PROMISE_S;
+use super::unit::PROMISE_S;
 use crate::Timestamp;
 use crate::node::catalog::Catalog;
 use crate::statement::{Release, Statement};
 
 pub const HOUR_S: f64 = 3600.0;
-/// A release is [news](super::shares::Lack::News) for this long.
+/// A release is [news](super::unit::Lack::News) for this long.
 pub const NEWS_S: f64 = 2.0 * HOUR_S;
 /// For this long an urgent version or a root is urgent traffic, which may spend a budget's reserve.
 pub const URGENT_S: f64 = 6.0 * HOUR_S;
@@ -56,12 +55,6 @@ impl<'a> Urgency<'a> {
     /// Whether a revocation or root of this age is the newest, or within its promised time.
     pub fn is_pressing(&self, age_s: f64) -> bool {
         age_s < PROMISE_S || (age_s.is_finite() && age_s <= self.newest_s)
-    }
-
-    /// The age of a release's urgent version, if that is news.
-    pub fn age(&self, release: &Release) -> Option<Age> {
-        let age_s = self.urgent_age_s(release);
-        (age_s < NEWS_S).then_some(if age_s < PROMISE_S { Age::Young } else { Age::Recent })
     }
 
     pub fn release_age_s(&self, release: &Release) -> f64 {
