@@ -11,7 +11,7 @@ use driftcast_patch::{Base, Needs};
 use rayon::prelude::*;
 
 use super::layout::{self, Layout, SMALL_CHECKPOINT_BYTES, Step, Whole};
-use super::{Added, Shelf, list};
+use super::{Added, Shelf, TAIL_MAX_BYTES, list};
 use crate::Stage;
 
 /// A checkpoint under this size is a few frames, so a listener loses little if it has to start again.
@@ -192,7 +192,9 @@ impl Material {
     fn symbol_size(&self, stream: &[Step], earlier: Option<&Delivery>, mtu: usize) -> u16 {
         // A stream that opens with the checkpoint goes on from that payload, and its newcomers need full frames.
         let fitted = if self.opens_with_checkpoint() { 0 } else { FITTED_STEPS };
-        let steps: Vec<_> = stream.iter().rev().take(fitted).map(|step| layout::bytes([step])).collect();
+        // A step that fits the statement needs no symbol, so those who need symbols lack many such steps.
+        let steps = stream.iter().rev().take(fitted).map(|step| layout::bytes([step]));
+        let steps = Vec::from_iter(steps.filter(|bytes| *bytes > TAIL_MAX_BYTES));
         let last = earlier.and_then(|earlier| earlier.segments.last()).filter(|spec| spec.codec == CODEC_LINEAR);
         Geometry::linear_symbol_size(mtu, &steps, last.map(|spec| spec.symbol_size))
     }

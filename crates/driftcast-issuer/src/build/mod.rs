@@ -10,7 +10,7 @@ use std::cell::LazyCell;
 
 use driftcast_format::memory::{self, SMALLEST_LIMIT_BYTES};
 use driftcast_format::payload::PayloadSpec;
-use driftcast_format::statement::{Delivery, Release, ReleaseBody};
+use driftcast_format::statement::{Delivery, Program, Release, ReleaseBody};
 use driftcast_format::{Bytes, Timestamp, sha256};
 use driftcast_patch as patch;
 use driftcast_patch::log::{self, FORMER_CHECKPOINTS};
@@ -60,6 +60,8 @@ pub(crate) struct Site<'a> {
     pub now: Timestamp,
     /// Whether the bundle is one of a [list's](patch::list) files.
     pub is_list: bool,
+    /// The oldest that must be able to apply the step.
+    pub oldest_program: Program,
 }
 
 /// The payloads of a release, ready to be signed for.
@@ -92,8 +94,13 @@ struct Start {
 }
 
 impl Start {
-    fn new(delivery: Delivery, material: Material, old: Bytes, bundle: &Bytes) -> Self {
-        let diff = || if material.is_list { patch::list::diff(&old, bundle) } else { patch::diff(&old, bundle) };
+    fn new(delivery: Delivery, material: Material, old: Bytes, bundle: &Bytes, oldest_program: Program) -> Self {
+        let of_file = || {
+            let lines = (oldest_program >= Program::V0_3).then(|| patch::diff_lines(&old, bundle)).flatten();
+            let general = patch::diff(&old, bundle);
+            lines.filter(|lines| lines.len() < general.len()).unwrap_or(general)
+        };
+        let diff = || if material.is_list { patch::list::diff(&old, bundle) } else { of_file() };
         let step = if old == bundle { Bytes::new() } else { log::encode_step(&diff()).into() };
         Self { delivery, material, old, step, staged_bytes: None }
     }
@@ -245,7 +252,7 @@ impl<'a> Site<'a> {
         let used = with_staged(self.recent).map(|other| other.position());
         material.layout.position = used.chain(self.leaves_gap.then_some(self.restart_position)).max()?;
         let old = if release.sha256 == sha256(bundle) { bundle.clone() } else { bundle_of(release, self.shelf)? };
-        Some(Start::new(release.delivery.clone(), material, old, bundle))
+        Some(Start::new(release.delivery.clone(), material, old, bundle, self.oldest_program))
     }
 
     /// The previous release, if its bundle is at `tip` and so new that most devices may lack it. They have kept one that

@@ -37,7 +37,8 @@ pub(crate) fn build_rollout(
     } else {
         None
     };
-    let start = start.unwrap_or_else(|| Start::new(built.delivery.clone(), material, general.clone(), staged));
+    let start = start
+        .unwrap_or_else(|| Start::new(built.delivery.clone(), material, general.clone(), staged, site.oldest_program));
     let (mut staged, _) = site.build_on(Some(start), staged, progress)?;
     // It speaks for the whole statement.
     built.delivery.is_carried = std::mem::take(&mut staged.delivery.is_carried);

@@ -90,8 +90,16 @@ pub(super) fn build(
     let recent = &shelf.releases[..shelf.releases.len().min(crate::KEPT_VERSIONS)];
     let recent = if basis.continues_log && !retires { recent } else { &[] };
     let Basis { restart_position, leaves_gap, .. } = *basis;
-    let site =
-        Site { recent, restart_position, leaves_gap, shelf, mtu: machine.mtu, now: basis.issued, is_list: false };
+    let site = Site {
+        recent,
+        restart_position,
+        leaves_gap,
+        shelf,
+        mtu: machine.mtu,
+        now: basis.issued,
+        is_list: false,
+        oldest_program: basis.trust.root().oldest_program,
+    };
     let does_not_rebuild = || IssuerError::DoesNotRebuild(class.clone());
     let Some(terms) = basis.terms.clone() else {
         let built = build::build(&site, &bundle, progress);

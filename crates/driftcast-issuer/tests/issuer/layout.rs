@@ -42,7 +42,10 @@ fn the_stream_always_covers_a_hundred_steps_and_the_statement_stays_short() {
 fn a_small_checkpoint_stays_in_the_stream_and_well_behind_the_newest_version() {
     for layout in layouts(SMALL, vec![300; 1000]).skip(40) {
         let step_bytes = 300 * layout.steps().count() as u64;
-        assert!(layout.opens_with_checkpoint() && (12_000..=SMALL.compressed_bytes).contains(&step_bytes), "{layout:?}");
+        assert!(
+            layout.opens_with_checkpoint() && (12_000..=SMALL.compressed_bytes).contains(&step_bytes),
+            "{layout:?}"
+        );
     }
 }
 
