@@ -21,7 +21,8 @@ Script: `beam_newcomer_starts_again`.
   had 50 KB, which took five minutes at its share, and one truck in seven missed the ten. One that listens only for a minute now and then can start again at each move.
 - **With a revocation every minute, 30 KB miss the ten minutes too.** A newcomer then needs six, and one that starts again needs up to 13. Of 20 trucks that came a minute apart,
   two to four took over ten, on each of nine seeds. The first test ends just before the first of those, so it passes on about two seeds in three.
-  `a_newcomer_that_must_start_again_between_revocations_finishes_in_ten_minutes` runs two minutes longer, and is expected to fail.
+  `a_newcomer_that_must_start_again_between_revocations_finishes_in_ten_minutes` runs two minutes longer. The minimum share had allowed for one try. While a replaced
+  checkpoint is on the beam it now allows for two, up to 150 s of bare airtime, and that test passes.
 - **On an overloaded machine** the script ends with "could not test", and the product is not at fault. It needs an edit a second, and each takes 0.2 s of a core.
   Four copies on one busy core made 0.9 a second, and each ended within 100 s. We guessed that its calls of `device status` took the time, but each takes 0.01 s.
 - **Tests.** `driftcast-core/tests/core/beam_newcomers.rs`, in which a truck comes in every minute. Three of its tests fail without the fix.
