@@ -2,9 +2,6 @@
 
 Seed: `driftcast-lab explore --seed 5274`, while the issuer's first adverts were six bytes longer.
 
-This bug is open. The fix below is in the commit "Count a source's equals only while they are heard to answer", and the next commit takes it out again. It changes every shared radio,
-and passed 26 of the gate's cases, but was not run on `day`, `day-real`, `day-staged`, `rush-hour` or `churn`. Run those before putting it back.
-
 - **Found by** the explorer, when that change of length moved the timing. The bug is in 0.2.0 too.
 - **How it showed.** Three trucks at 4 kbit/s, beside three liars, needed six roots and five releases from the issuer. After its first
   advert, the issuer sent one statement in 31 s, and the trucks missed the ten minutes.

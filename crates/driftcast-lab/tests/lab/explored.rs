@@ -207,9 +207,7 @@ fn an_overdue_probe_goes_although_liars_keep_the_windows_shut() {
     }
 }
 
-/// An open bug, which docs/known-issues.md describes.
 #[test]
-#[should_panic = "lacks c"]
 fn made_up_equals_do_not_take_the_only_sources_share_of_answers() {
     assert_delivered(|seed| {
         let rig = slow_fleet(seed, 4, 4_000, 256).hostile("t2", Behaviour::Silencer, Some(50));

@@ -270,6 +270,7 @@ impl Statements {
             self.refresh();
         } else if left == 0 {
             owed.overheard = 0;
+            timers.equals.hear_answer();
             let (limits, was_due) = (owed.limits(timers), owed.timer.due_at().is_some());
             if owed.is_asked {
                 owed.timer.suppress(now, limits);

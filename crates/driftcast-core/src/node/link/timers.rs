@@ -2,6 +2,7 @@
 
 use fastrand::Rng;
 
+use super::radio::equals::{Equals, FEW_SOURCES};
 use super::radio::governor::{Backoff, Talk};
 use super::radio::group::{Group, backoff_us};
 use super::radio::labels::Labels;
@@ -11,16 +12,12 @@ use crate::Uptime;
 
 /// Backoffs double this many times.
 const MOST_DOUBLINGS: u8 = 3;
-/// If no more neighbours than this can give an answer, each of them may give it without waiting for its share of the
-/// air.
-const FEW_SOURCES: u32 = 4;
 
 pub struct Timers {
     pub timing: Timing,
     pub rng: Rng,
     group: Group,
-    /// The neighbours that can give all that this device can.
-    equals: Group,
+    pub equals: Equals,
     /// Whether what the device knows and holds came by another link, so that its neighbours here may well lack it.
     pub is_source: bool,
     /// Whether a shared link has room for answers that may not be needed. See the governor.
@@ -41,7 +38,7 @@ impl Timers {
             timing,
             rng,
             group: Group::default(),
-            equals: Group::default(),
+            equals: Equals::default(),
             is_source: true,
             is_quiet: false,
             is_on_battery: false,
@@ -81,7 +78,7 @@ impl Timers {
     }
 
     pub fn forget_equals(&mut self) {
-        self.equals = Group::default();
+        self.equals = Equals::default();
     }
 
     pub fn forget_group(&mut self) {
@@ -114,14 +111,14 @@ impl Timers {
 
     /// Whether this device has answers that few of its neighbours have.
     pub fn is_lone_source(&self) -> bool {
-        self.is_source && self.answerers() <= FEW_SOURCES
+        self.is_source && (self.answerers() <= FEW_SOURCES || self.equals.are_idle())
     }
 
     /// How many neighbours may be able to give the answers that this device can.
     fn answerers(&self) -> u32 {
         // Made-up neighbours must not make the only source think that it is one of many.
         let unheard = self.others().isqrt().isqrt().min(FEW_SOURCES);
-        if self.is_source { self.equals.others().max(unheard) } else { self.others() }
+        if self.is_source { self.equals.claimed().max(unheard) } else { self.others() }
     }
 
     /// Neighbours that cannot hear each other cannot count each other either, so rounds after the first add a binary

@@ -8,6 +8,7 @@ mod asker;
 mod capsules;
 pub mod choice;
 mod chop;
+pub mod equals;
 mod frontier;
 pub mod governor;
 pub mod group;
@@ -294,6 +295,7 @@ impl Shared {
             self.answers.ration(cx, &timing, heard, &mut lacked);
         }
         self.outbox.statements.owe_all(now, as_of, (heard, &lacked), &mut self.timers, cx.effects.counters);
+        self.timers.equals.watch(now, governor::LONGEST_GAP_US, self.outbox.statements.due_at(true).is_some());
         // A spent budget pays for no guesses, and for no repeats that nobody has asked for.
         if holds_back {
             self.outbox.statements.forgo_repeats();

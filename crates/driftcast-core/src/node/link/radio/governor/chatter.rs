@@ -67,7 +67,7 @@ const MOST_DEBT_BEACONS: u64 = 8;
 /// A device may be this many slots ahead of its share, or twice as many with what is urgent.
 const SLACK_SLOTS: u64 = 16;
 /// No frame keeps a device from the next for longer than this.
-const LONGEST_GAP_US: u64 = 30_000_000;
+pub const LONGEST_GAP_US: u64 = 30_000_000;
 
 /// Questions and answers have a share each, so that a liar who draws answers cannot keep a device from asking.
 #[derive(Clone, Copy)]

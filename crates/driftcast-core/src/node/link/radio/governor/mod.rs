@@ -16,7 +16,7 @@ mod tests;
 use fastrand::Rng;
 
 pub use self::backoff::Backoff;
-pub use self::chatter::{Chatter, Talk};
+pub use self::chatter::{Chatter, LONGEST_GAP_US, Talk};
 use super::jam;
 use crate::Uptime;
 use crate::node::link::tuning::{Timing, WORN_REPEATS};
