@@ -98,7 +98,8 @@ the worst of seeds 1 and 2, and "alone" of the same two without a liar.
 After its wait, a transfer can take about 20 times as long as without the liar, where physics asks for 2.5. The spells of whole frames, the fixed number
 of slices and short leases take the rest.
 
-`slices_beside_earlier_program.py` runs real programs at 100 kbit/s. Bundles pass each way between a slicing holder and 3f2bd40, and under a false claim slices take about half of the holder's airtime.
+`slices_beside_earlier_program.py` runs real programs at 100 kbit/s. Bundles pass each way between a slicing holder and 0.2.0. [A false claim once took more than its share](bugs/false-call-for-slices-takes-most-of-the-air.md),
+and that entry has the later figures for the slow radios.
 
 ## What failed
 

@@ -2,7 +2,8 @@
 //! others. 802.11 fragments its frames beside a microwave oven for the same reason.
 //!
 //! A liar can say that too, and slices cost more airtime. So *spells* of slices alternate with equal spells of whole
-//! frames, and the lie takes at most half of a sender's time.
+//! frames, and the lie takes at most half of a busy sender's time. A short transfer or a rare answer could still spend
+//! most of its airtime on slices, so whole frames must also earn that airtime.
 
 use std::collections::VecDeque;
 
@@ -15,12 +16,18 @@ use crate::wire::slice::{self, Joiner, MOST_NEEDED, OVERHEAD_BYTES, Slice};
 use crate::wire::{self, Part};
 
 const SPELL_ROUNDS: u64 = 2;
+/// On a slow link only one spell in this many has whole frames, since a chopped device needs most of its ten minutes there.
+const SLOW_CYCLE_SPELLS: u64 = 3;
+/// A whole frame earns slices this many times its airtime. With less, a chopped device misses the ten minutes on a slow radio.
+const EARNED_AIRTIMES: i64 = 2;
 /// A slice carries this many times its overhead. With a tenth of the air, the shortest frames leave gaps of nine or more
-/// times that overhead, and the slice that brings most through a gap is the geometric mean of the two. These are a little
+/// times that overhead, and the slice that brings most through a gap is the geometric mean of the two. These are
 /// shorter, so that enough of them arrive on a radio that also loses frames.
-const SLICE_OVERHEADS: f64 = 1.5;
+const SLICE_OVERHEADS: f64 = 1.0;
 /// About half of such slices arrive, so this many are sent for each that is needed.
-const SENT_PER_NEEDED: f64 = 2.5;
+const SENT_PER_NEEDED: f64 = 2.2;
+/// So many more are sent, since chance weighs most on a short frame.
+const SPARE_SLICES: usize = 3;
 /// So many frames are joined at a time. Each one's slices follow each other, so a liar cannot fit more between two.
 const MAX_JOINERS: usize = 8;
 
@@ -31,6 +38,8 @@ pub struct Slicer {
     wanted_until: Uptime,
     /// The rest of the last frame's slices, each with what pays for it.
     waiting: VecDeque<(Vec<u8>, Traffic)>,
+    /// The airtime that whole frames have earned since the first spell of slices, less what slices have used.
+    earned_us: i64,
 }
 
 impl Slicer {
@@ -49,8 +58,13 @@ impl Slicer {
     /// In a spell of slices, replaces a long frame with its first slice. Returns the airtime of all that it has become.
     pub fn cut(&mut self, now: Uptime, frame: &mut Vec<u8>, traffic: Traffic, timing: &Timing, rng: &mut Rng) -> u64 {
         // The first spell has whole frames, since they arrive if this device hears what the neighbour hears.
+        let spell =
+            if self.is_wanted(now) { now.since(self.wanted_since) / (SPELL_ROUNDS * timing.round_us()) } else { 0 };
+        if spell == 0 {
+            self.earned_us = 0;
+        }
         let is_spell =
-            self.is_wanted(now) && now.since(self.wanted_since) / (SPELL_ROUNDS * timing.round_us()) % 2 == 1;
+            !spell.is_multiple_of(if timing.is_slow() { SLOW_CYCLE_SPELLS } else { 2 }) && self.earned_us >= 0;
         let slice_bytes = (SLICE_OVERHEADS * (timing.config.frame_overhead + OVERHEAD_BYTES) as f64) as usize;
         let needed = frame.len().div_ceil(slice_bytes).min(MOST_NEEDED);
         if is_spell && let Some(parts) = slice::cut(frame, rng.u32(..).to_le_bytes(), needed) {
@@ -59,11 +73,18 @@ impl Slicer {
             if let Some(Part::Label(label)) = wire::parts(frame).next() {
                 wire::write_label(&mut start, label);
             }
-            let parts = parts.take((needed as f64 * SENT_PER_NEEDED).ceil() as usize);
+            let parts = parts.take((needed as f64 * SENT_PER_NEEDED).ceil() as usize + SPARE_SLICES);
             self.waiting = parts.map(|part| ([&start[..], &part].concat(), traffic)).collect();
             self.write_next(frame);
         }
-        self.waiting.iter().map(|(slice, _)| slice).chain([&*frame]).map(|it| timing.config.airtime_us(it.len())).sum()
+        let frames = self.waiting.iter().map(|(slice, _)| slice).chain([&*frame]);
+        let airtime_us: u64 = frames.map(|it| timing.config.airtime_us(it.len())).sum();
+        if !self.waiting.is_empty() {
+            self.earned_us -= airtime_us as i64;
+        } else if !frame.is_empty() {
+            self.earned_us += EARNED_AIRTIMES * airtime_us as i64;
+        }
+        airtime_us
     }
 
     /// Whether a slice waits, and the budget lets it go.
