@@ -153,7 +153,11 @@ A panel's class has no list, since an approver of 0.2.0 refuses a field that it 
 | **At a release with `--overrule`** | Chosen. The operator vouches for one file, and no state is kept. |
 
 The history explorer showed this at once: in 2 of its 300 seeds, and in one fixed story, a machine lost its outage's release and the operator's one urgent publication no longer ended every alarm. One of the seeds had a routine release,
-and there the new rule was needlessly wide, so it now covers only revocations. For the others the explorer's operator adds `--overrule`, and only in a class with a revocation that was signed without the bucket and is not in the log.
+and there the new rule was needlessly wide, so it now covers only revocations. For the others the explorer's operator adds `--overrule`, and only in a class with a revocation that was signed without the bucket and is not in the log. So does the operator in the check of real daemons,
+as a second reader pointed out that it would otherwise fail by chance.
+
+Of 700 histories from seed 81000, one then failed, and it fails without this change too. In 81687 a copy of another machine replaces one that has signed a routine release in an outage. A plain urgent publication leaves that conflict open,
+as it must beside a machine that may yet return, and the explorer's operator does not go on to `issuer settle`, which the status offers.
 
 **A port.** `an_unreadable_page_only_puts_off_the_alarm_...` required that a revocation from an outage raise no alarm while the log's pages cannot be read. The statements now prove it without any page. The test asks for the alarm at once, and tells its old story with a routine release.
 

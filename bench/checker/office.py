@@ -76,6 +76,8 @@ class Office(Machine):
         self.arguments = ["issuer", "run", self.data, *(f"--link={link}" for link in links)]
         self.sources: dict[str, bytes] = first.sources if first else {}
         self.acked: list[Event] = []
+        # The revocations that any machine may have signed without the bucket. One that was killed has no version.
+        self.signed_alone: set[tuple[str, int | None]] = first.signed_alone if first else set()
         self.root_key = site.folder / "root.key"
         if first:
             self.join(first.data)
@@ -111,8 +113,17 @@ class Office(Machine):
     def publish_again(self, cls: str, rng: random.Random) -> None:
         """An operator who has read `issuer status` does as a refusal says. A scheduled job never does."""
         error = self.try_publishing(cls, rng, [])["error"]
-        if UNREVIEWED in error or MAY_LACK in error:
+        if UNREVIEWED not in error and MAY_LACK not in error:
+            return
+        if self.has_lost_revocation(cls):
+            self.try_publishing(cls, rng, ["--urgent", "--overrule"])
+        else:
             self.publish(cls, rng, urgent=True)
+
+    def has_lost_revocation(self, cls: str) -> bool:
+        """Whether one that was signed without the bucket is not in the log, for which the runbook has `--overrule`."""
+        alone = {one for one in self.signed_alone.copy() if one[0] == cls}
+        return bool(alone and alone - {(logged, version) for logged, version, _ in self.log_entries()})
 
     def try_publishing(self, cls: str, rng: random.Random, flags: list[str]) -> Event:
         """If the issuer is in doubt, it waits a moment for it to hear the fleet, and goes on."""
@@ -143,6 +154,8 @@ class Office(Machine):
         is_unsent = is_saved and not (is_warned and done.returncode == ONLY_HERE)
         done.returncode = 0 if is_saved else done.returncode
         reply = json.loads(done.stdout) if done.returncode == 0 else {}
+        if {"--urgent", "--without-store"} <= set(flags) and done.returncode <= 0:
+            self.signed_alone.add((cls, reply.get("version")))
         sent = {"t0": began, "t1": time.time(), "cls": cls, "flags": flags}
         error = done.stderr[-1000:] if done.returncode else ""
         answer = {"version": reply.get("version"), "replied_sha": reply.get("sha256"), "error": error}

@@ -31,7 +31,14 @@ def is_healthy_after(at, text, flags=""):
     return run("device status new --max-age 1h").returncode == 0
 
 
+def look():
+    """The operators read the status first, so that no publication can seem to overlap the other machine's."""
+    for at in "AB":
+        run(f"issuer status {at}", BIN, **doors[at].env)
+
+
 def outage():
+    look()
     doors["A"].cut()
     is_healthy_after("A", revoke("A", "--without-store"), "--without-store")
     return is_healthy_after("B", [revoke("B") for _ in range(3)][-1])
@@ -40,9 +47,9 @@ def outage():
 on("A", "device init new --trust trust.json"), on("A", "device init old --trust trust.json", OLD)
 revoke("A")
 seen = [outage()]
-doors["A"].heal(), run("issuer status A", BIN, **doors["A"].env)
+doors["A"].heal(), look()
 seen.append(is_healthy_after("B", [revoke("B", program=OLD) for _ in range(2)][-1]))
-revoke("A")
+look(), revoke("A")
 seen.append(outage())
 seen.append(is_healthy_after("B", revoke("B", "--overrule")))
 done(seen == [False, True, False, True], f"in each outage and after its answer, the truck is healthy: {seen}")
