@@ -31,6 +31,14 @@ Dire Wolf at 1200 baud behind a 9600 baud line: frames waited 35 s after 45 s, a
 Wrong guess: that the air rate is all that the relay's timers need. A half-duplex turnaround is about 2 s, ten times a
 frame's airtime at 9600 baud, and with timers from the rate alone half of a 20 kB bundle arrived in 45 s.
 
+### Asking is off by default
+
+On a line that passes KISS bytes as they are, any station can answer `TXBUF:99999`. `another_station_slows_a_transparent_kiss_line` showed that this kept 5 kB back for over a minute, where it needs 6 s.
+A daemon could notice such a line by hearing another's query, but a beam's sender hears none, so that would leave the one-way case open. We did not build it.
+
+So the operator now says `txbuf=on`. The price is an upgrade step: a Dire Wolf at 1200 baud with neither that nor a `rate` gets the growing queue above. That is visible on the first day, whereas the attack comes when a revocation does.
+The tests of Dire Wolf and of a blocked modem now turn the option on, and are otherwise unchanged.
+
 ### What a holder sends after the asker is done
 
 The script `kiss_stale_wants` allows about 47 messages to the modem in the 22 s after activation. Nothing cancels a request, so the holder sends all that the last one

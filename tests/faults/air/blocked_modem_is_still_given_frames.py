@@ -13,7 +13,7 @@ server = socket.create_server(("127.0.0.1", 8001))
 server.settimeout(30)
 fleet()
 publish("maps", os.urandom(100_000))
-issuer("kiss://127.0.0.1:8001?direction=send&rate=4kbit")
+issuer("kiss://127.0.0.1:8001?direction=send&rate=4kbit&txbuf=on")
 modem, queue, unread, began = server.accept()[0], [], b"", time.time()
 free_at, early, given = began, 0, 0
 while time.time() < began + 230:

@@ -281,15 +281,22 @@ fn port_of(address: &str) -> Result<u16> {
 }
 
 fn kiss(line: Line, rate_bps: Option<u64>, options: &mut Options) -> Result<Medium> {
-    let first_rate_bps = (!is_off("txbuf", options)?).then(|| rate_bps.unwrap_or(USUAL_PACKET_RADIO_BPS));
+    // Asking keeps a slow modem's queue short without a `rate`. It is off because on a line that passes KISS bytes as they
+    // are, another station can answer and stall the link. Turn it on for Dire Wolf. See `journal/slow-queues.md`.
+    let first_rate_bps = switch("txbuf", options)?.unwrap_or(false).then(|| rate_bps.unwrap_or(USUAL_PACKET_RADIO_BPS));
     Ok(Medium::Kiss { line, first_rate_bps })
 }
 
 /// Takes a switch that is on by default.
 fn is_off(name: &str, options: &mut Options) -> Result<bool> {
+    Ok(switch(name, options)? == Some(false))
+}
+
+fn switch(name: &str, options: &mut Options) -> Result<Option<bool>> {
     match options.one(name)?.as_deref() {
-        None | Some("on") => Ok(false),
-        Some("off") => Ok(true),
+        None => Ok(None),
+        Some("on") => Ok(Some(true)),
+        Some("off") => Ok(Some(false)),
         Some(other) => bail!("{name} is on or off, not {other:?}"),
     }
 }

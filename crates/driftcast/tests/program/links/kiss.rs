@@ -38,7 +38,8 @@ fn frames_do_not_pile_up_in_a_dire_wolf_whose_radio_is_eight_times_slower_than_t
         .unwrap();
     let mut command = host.inside(Command::new("direwolf").args(["-t", "0", "-c"]).arg(fleet.path("tnc.conf")));
     let mut tnc = command.stdin(Stdio::piped()).stdout(File::create(fleet.path("tnc.log")).unwrap()).spawn().unwrap();
-    let (started, _daemon) = (Instant::now(), host.start(&holder, "kiss://127.0.0.1:8001?direction=send&rate=9600"));
+    let (started, _daemon) =
+        (Instant::now(), host.start(&holder, "kiss://127.0.0.1:8001?direction=send&rate=9600&txbuf=on"));
     wait_until("twenty frames are written", || holder.link_count("sent_frames") >= 20);
     let (sent_bytes, aired_bytes) = (holder.link_count("sent_bytes"), started.elapsed().as_secs_f64() * 1_200.0 / 8.0);
     tnc.kill().and_then(|()| tnc.wait()).unwrap();
