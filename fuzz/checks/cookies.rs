@@ -80,9 +80,11 @@ fn parse(frame: &[u8]) -> Option<Control> {
         }
         Control::Reply { .. } => &frame[..REPLY_BYTES],
         Control::Push { .. } => &frame[..PUSH_BYTES],
+        Control::Picks => &frame[..1],
         _ => frame,
     };
-    assert!(frame.len() >= FRAME_BYTES && control.to_frame().len() == frame.len());
+    assert!(frame.len() >= FRAME_BYTES || matches!(control, Control::Picks | Control::Wait { .. }));
+    assert!(control.to_frame().len() == frame.len());
     let compared = if matches!(control, Control::Poll { .. }) { 5 } else { frame.len() };
     assert_eq!(control.to_frame()[..compared], frame[..compared]);
     Some(control)

@@ -10,7 +10,6 @@ use driftcast::link::cookie::Cookies;
 use driftcast::link::gateway::{Bulletin, Desk, Editions, Editor, Pass, Shared, Target, saved};
 use driftcast::link::seal::Seal;
 use driftcast_core::node::{LinkConfig, LinkKind};
-use driftcast_store::locked;
 
 use super::scene::SCENE;
 use super::support::station::Station;
@@ -25,6 +24,8 @@ pub struct Office {
     pub station: Station,
     pub shared: Arc<Shared>,
     pub sent: Vec<(Target, Vec<u8>)>,
+    /// Whether answers count against the link's rate, as pushes always do.
+    pub is_paced: bool,
     editor: Editor,
     editions: Editions,
     desk: Desk,
@@ -32,17 +33,21 @@ pub struct Office {
 
 impl Office {
     pub fn open(station: Station, file: &[u8]) -> Self {
-        let shared = Arc::new(Shared::new(WIRE, Bulletin::new(Cookies::new(&[file.len() as u8; 64])), u64::MAX));
+        Self::open_on(WIRE, station, file)
+    }
+
+    pub fn open_on(link: LinkConfig, station: Station, file: &[u8]) -> Self {
+        let shared = Arc::new(Shared::new(link, Bulletin::new(Cookies::new(&[file.len() as u8; 64])), u64::MAX));
         let told = saved::read(file, &shared.rows, station.now.uptime).unwrap_or_else(|| station.node.told());
-        let (editor, desk) = (Editor::new(told, &shared), Desk::new(shared.clone(), 1));
-        let mut office = Self { station, shared, sent: Vec::new(), editor, editions: Editions::default(), desk };
+        let (editor, desk) = (Editor::new(&told, &shared), Desk::new(shared.clone(), 1));
+        let mut office =
+            Self { station, shared, sent: Vec::new(), is_paced: false, editor, editions: Editions::default(), desk };
         office.pass(0);
         office
     }
 
     pub fn file(&self) -> Vec<u8> {
-        let told = locked(&self.shared.sweeps).settled().clone();
-        saved::write(&self.shared.rows, Some(&told), true)
+        saved::write(&self.shared.rows, Some(&self.shared.settled()), true)
     }
 
     /// Takes a frame with its trailer. A keepalive must have the word in its id.
@@ -53,7 +58,11 @@ impl Office {
     pub fn take_datagram(&mut self, from: Target, frame: &[u8]) -> Option<Pass> {
         self.desk.begin(self.station.now.uptime);
         let pass = self.desk.take(from, frame);
+        if self.is_paced {
+            self.desk.end();
+        }
         self.collect();
+        self.desk.end();
         pass
     }
 

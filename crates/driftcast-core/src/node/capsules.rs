@@ -3,6 +3,7 @@
 use super::catalog::{Catalog, Class};
 use super::ending::Ending;
 use super::holding::Holdings;
+use crate::Bytes;
 use crate::capsule::{self, Capsule, MAX_SYMBOL_BYTES, MAX_SYMBOLS, Shape, Shard, Solver, TRAILER_BYTES};
 use crate::statement::{Release, Statement};
 
@@ -48,13 +49,13 @@ fn goes_on_from(class: &Class, held: &Release, shape: Shape) -> bool {
     let own_len = |is_abridged| own_len(held, known, is_abridged);
     // A new step may be shorter than what abridging saves, so only the exact length shows the held statement in full.
     Some(shape.capsule_bytes()) > own_len(true)
-        && (is_abridged(class, held, held.tip().saturating_sub(known as u64))
+        && (is_abridged(class.history.other_setting_at, held, held.tip().saturating_sub(known as u64))
             || Some(shape.capsule_bytes()) != own_len(false))
 }
 
 /// A capsule's statement is abridged unless a version from position `start` on is known to have had another setting.
-fn is_abridged(class: &Class, release: &Release, start: u64) -> bool {
-    !release.segments.is_empty() && release.checkpoint.position <= start && class.history.other_setting_at < Some(start)
+fn is_abridged(other_setting_at: Option<u64>, release: &Release, start: u64) -> bool {
+    !release.segments.is_empty() && release.checkpoint.position <= start && other_setting_at < Some(start)
 }
 
 /// The size up to `room` that meets all of `needs` in the least airtime, if each symbol costs `overhead` bytes more.
@@ -65,25 +66,28 @@ fn symbol_size(needs: &[usize], room: usize, overhead: usize) -> Option<usize> {
 }
 
 /// What a release's capsules are made from.
-pub struct Makings<'a> {
-    release: &'a Release,
-    class: &'a Class,
+#[derive(Clone)]
+pub struct Makings {
+    release: Release,
+    /// See [`History::other_setting_at`](super::history::History::other_setting_at).
+    other_setting_at: Option<u64>,
     /// The end of the newest payload, without the tail that the statement has.
-    bytes: &'a [u8],
+    bytes: Bytes,
     /// How many of those a device lacks that is one version behind, two, and so on.
     lacks: Vec<usize>,
 }
 
-impl<'a> Makings<'a> {
+impl Makings {
     /// `None` if the release's last step is too large, or its payload is not whole and read yet.
-    pub fn of(catalog: &'a Catalog, holdings: &'a Holdings, release: &'a Release) -> Option<Self> {
+    pub fn of(catalog: &Catalog, holdings: &Holdings, release: &Release) -> Option<Self> {
         let (class, ending) = (catalog.classes.get(&release.class.id())?, ending(holdings, release)?);
-        let bytes = &ending.bytes[..ending.bytes.len().checked_sub(release.tail.len())?];
+        let bytes = ending.bytes.slice(..ending.bytes.len().checked_sub(release.tail.len())?);
         let gapless_bytes = gapless_bytes(release);
         let starts = ending.step_starts.iter().filter(|start| **start <= gapless_bytes);
         let lacks = starts.filter_map(|start| start.checked_sub(release.tail.len()));
         let lacks: Vec<_> = lacks.chain(release.segments.is_empty().then_some(bytes.len())).collect();
-        (!lacks.is_empty()).then_some(Self { release, class, bytes, lacks })
+        let other_setting_at = class.history.other_setting_at;
+        (!lacks.is_empty()).then(|| Self { release: release.clone(), other_setting_at, bytes, lacks })
     }
 
     /// The frame that alone brings the release to a device with the version before, if it fits in `mtu`.
@@ -94,6 +98,23 @@ impl<'a> Makings<'a> {
     /// The same, but it also serves as many of the recent versions before that as `mtu` allows.
     pub fn wide_frame(&self, mtu: usize) -> Option<Vec<u8>> {
         self.typical().iter().rev().filter(|lacked| **lacked < mtu).find_map(|lacked| self.frame_of(*lacked, mtu))
+    }
+
+    /// The fewest frames of at most `mtu` bytes that bring the release to a device which lacks so many of the payload's
+    /// last bytes, if all of them arrive.
+    pub fn frames(&self, lacked_bytes: usize, mtu: usize) -> Option<Vec<Vec<u8>>> {
+        let lacked = lacked_bytes.saturating_sub(self.release.tail.len());
+        let reach = *self.lacks.iter().find(|reach| **reach >= lacked).filter(|reach| lacked > 0 || **reach == 0)?;
+        let statement = self.statement(reach)?;
+        let room = mtu.checked_sub(capsule::part_bytes(mtu, 0) - mtu)?.clamp(1, MAX_SYMBOL_BYTES);
+        let size = symbol_size(&[reach + statement.len() + TRAILER_BYTES], room, 0)?;
+        let capsule = self.capsule(reach, &statement, size)?;
+        let shard = |point| {
+            let mut frame = Vec::new();
+            capsule.write_shard(&mut frame, point as u8, &[]);
+            frame
+        };
+        Some((0..capsule.shape().symbols(0)).map(shard).collect())
     }
 
     /// The largest step that a capsule can have.
@@ -136,7 +157,7 @@ impl<'a> Makings<'a> {
     }
 
     fn statement(&self, reach: usize) -> Option<Vec<u8>> {
-        self.release.pack(is_abridged(self.class, self.release, self.start(reach)))
+        self.release.pack(is_abridged(self.other_setting_at, &self.release, self.start(reach)))
     }
 
     fn capsule(&self, reach: usize, statement: &[u8], symbol_size: usize) -> Option<Capsule> {

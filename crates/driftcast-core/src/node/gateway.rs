@@ -12,7 +12,7 @@ use super::ending::Reading;
 use super::holding::Holding;
 use super::link::{Link, Stock, Template};
 use super::{LinkId, Node, Traffic};
-use crate::payload::{PayloadId, Subtree};
+use crate::payload::{PayloadId, PayloadSpec, Subtree};
 use crate::statement::{Release, Statement};
 use crate::{ClassId, Now, Version, hash};
 
@@ -26,7 +26,7 @@ const MAX_MINTED: usize = 16;
 pub struct Noted {
     changes: u64,
     /// How often the node has sent objections, and the last of them.
-    objections: (u64, Vec<Statement>),
+    pub(super) objections: (u64, Vec<Statement>),
     minted: VecDeque<(PayloadId, Arc<Subtree>)>,
 }
 
@@ -52,34 +52,36 @@ impl Noted {
 pub struct Told {
     /// The node's [`Node::digest`] at that time.
     pub digest: u32,
-    epoch: u32,
-    releases: BTreeMap<ClassId, Mark>,
+    pub(super) epoch: u32,
+    pub(super) releases: BTreeMap<ClassId, Mark>,
     #[serde(skip)]
-    objections: u64,
+    pub(super) objections: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Mark {
+pub(super) struct Mark {
     head_hash: [u8; 8],
-    urgent: Version,
+    pub urgent: Version,
     /// How far every peer has the log. Some never fetch a staged step.
-    position: u64,
+    pub position: u64,
 }
 
 impl Mark {
-    fn of(release: &Release) -> Self {
+    pub fn of(release: &Release) -> Self {
         let head = release.statement().pieces().first().map_or(&[][..], |head| head);
         let position = if release.rollout.is_some() { release.tip() } else { release.position() };
         Self { head_hash: hash::cut(&[head]), urgent: release.urgent, position }
     }
 }
 
-/// A statement that idle peers have yet to be told.
+/// A release that idle peers have yet to be told.
 pub struct Untold {
-    /// A root, a release or an objection.
-    pub statement: Statement,
-    /// Whether it is a root, or brings a new urgent version.
+    /// Its class.
+    pub class: ClassId,
+    /// Whether it brings a new urgent version.
     pub traffic: Traffic,
+    /// Whether the node has the release's newest payload, or does not want it.
+    pub is_whole: bool,
     /// What a peer with the release before then lacks, if a [`Stock`] has enough: a payload, and how many symbols.
     /// That is none if most peers have the payload, and the others are about to ask for it.
     pub lack: Option<(PayloadId, u32)>,
@@ -130,21 +132,25 @@ impl Node {
         Told { digest: self.digest(), epoch: self.trust().epoch(), releases, objections: self.noted.objections.0 }
     }
 
-    /// What is new since `told`: roots in their order, then urgent releases, and then the rest.
+    /// The releases that are new since `told`, the urgent ones first.
     pub fn untold(&self, told: &Told) -> Vec<Untold> {
-        let bare = |traffic| move |statement: &Statement| Untold { statement: statement.clone(), traffic, lack: None };
-        let roots = self.trust().roots().iter().skip(told.epoch.max(1) as usize).map(bare(Traffic::Urgent));
-        let releases = self.newest_releases().filter_map(|release| {
+        let is_awaited = |spec: &PayloadSpec| {
+            self.state.payloads.holdings.get(&spec.id).is_some_and(|holding| holding.partial().is_some())
+        };
+        let untold = self.newest_releases().filter_map(|release| {
             let before = told.releases.get(&release.class.id());
             (before != Some(&Mark::of(release))).then(|| Untold {
-                statement: release.statement().clone(),
+                class: release.class.id(),
                 traffic: Traffic::of(release.urgent > before.map_or(Version::NONE, |before| before.urgent)),
+                is_whole: ![release]
+                    .into_iter()
+                    .chain(release.staged())
+                    .filter_map(|it| it.payloads().next())
+                    .any(is_awaited),
                 lack: lack_after(before, release),
             })
         });
-        let (count, objections) = &self.noted.objections;
-        let objections = objections.iter().filter(|_| *count != told.objections).map(bare(Traffic::Ordinary));
-        let mut untold: Vec<_> = roots.chain(releases).chain(objections).collect();
+        let mut untold = Vec::from_iter(untold);
         untold.sort_by_key(|untold| untold.traffic != Traffic::Urgent);
         untold
     }
@@ -201,7 +207,7 @@ impl Node {
 }
 
 /// What a peer lacks of the general release, or else of the staged one.
-fn lack_after(before: Option<&Mark>, release: &Release) -> Option<(PayloadId, u32)> {
+pub(super) fn lack_after(before: Option<&Mark>, release: &Release) -> Option<(PayloadId, u32)> {
     lack_from(before.map(|before| before.position), release).or_else(|| {
         let staged = release.staged()?;
         let (id, symbols) = lack_from(Some(release.tip()), staged)?;
@@ -211,16 +217,17 @@ fn lack_after(before: Option<&Mark>, release: &Release) -> Option<(PayloadId, u3
 }
 
 fn lack_from(position: Option<u64>, release: &Release) -> Option<(PayloadId, u32)> {
-    let spec = release.payloads().next()?;
+    let (spec, lacked_bytes) = (release.payloads().next()?, lacked_bytes(position, release));
+    let symbols = lacked_bytes.div_ceil(spec.symbol_size.into());
+    let is_stocked = release.len > 0 && spec.geometry().blocks == 1 && symbols <= Stock::LEAVES.into();
+    (is_stocked && lacked_bytes > release.tail.len() as u64).then_some((spec.id, symbols as u32))
+}
+
+/// How many of the last bytes of a release's newest payload a peer lacks that has the log up to `position`.
+pub(super) fn lacked_bytes(position: Option<u64>, release: &Release) -> u64 {
     let step_bytes = |from| {
         release.offset_of(from).map(|offset| release.log_len() - offset).or(release.position().checked_sub(from))
     };
-    let lacked_bytes = match position.and_then(step_bytes) {
-        Some(step_bytes) if step_bytes <= release.tail.len() as u64 => return None,
-        Some(step_bytes) if step_bytes <= release.log_len() => step_bytes.min(spec.len),
-        _ => spec.len,
-    };
-    let symbols = lacked_bytes.div_ceil(spec.symbol_size.into());
-    let is_stocked = release.len > 0 && spec.geometry().blocks == 1 && symbols <= Stock::LEAVES.into();
-    is_stocked.then_some((spec.id, symbols as u32))
+    let whole_bytes = release.payloads().next().map_or(0, |spec| spec.len);
+    position.and_then(step_bytes).filter(|bytes| *bytes <= release.log_len()).unwrap_or(u64::MAX).min(whole_bytes)
 }

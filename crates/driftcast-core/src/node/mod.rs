@@ -10,6 +10,7 @@ mod carried;
 mod carry;
 mod catalog;
 mod chains;
+mod chronicle;
 mod class;
 mod clock;
 mod commons;
@@ -54,6 +55,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 pub use admission::ImportReport;
 pub use carry::{Carriage, Export};
+pub use chronicle::{Chronicle, Lacked, Reached};
 pub use clock::ClockTrust;
 pub use counters::{Counters, Refusals};
 pub use coverage::{Claim, Counts, Coverage, Digests, Gaps, Point, ReleaseCoverage, StageCounts, StagedCoverage};

@@ -1,4 +1,4 @@
-//! How many guests claim each thing. A *cohort* is the guests that claim the same, and a guest holds only its number.
+//! How many guests say each thing. A *cohort* is the guests that say the same, and a guest holds only its number.
 //!
 //! A guest moves between cohorts as its frames come, so reading the counts visits no guest.
 
@@ -17,12 +17,12 @@ pub struct Cohort(u8);
 
 /// Up to 255 cohorts, with their sizes. A guest whose claim finds no place counts as unknown.
 #[derive(Default)]
-pub struct Cohorts(Vec<(Claim, u32)>);
+pub struct Cohorts<T = Claim>(Vec<(T, u32)>);
 
 impl Cohorts {
     /// Takes a guest's frame, whatever its bytes. Returns whether the guest should be asked for its gaps.
     pub fn hear(&mut self, cohort: &mut Cohort, digests: &Digests, frame: &[u8]) -> bool {
-        let before = self.get(*cohort).map(|(claim, _)| &*claim);
+        let before = self.said_by(*cohort);
         let mut claim = before.cloned().unwrap_or_default();
         match Control::parse(frame) {
             Some(Control::Ack { digest, .. } | Control::Keepalive { terms: control::Terms { digest, .. }, .. }) => {
@@ -34,10 +34,30 @@ impl Cohorts {
         }
         let is_unsure = claim.is_unsure();
         if before != Some(&claim) {
-            self.leave(*cohort);
-            *cohort = self.join(claim);
+            self.change(cohort, claim);
         }
         is_unsure
+    }
+
+    /// Adds them to `claims`. There are so many `guests` in all.
+    pub fn add_to(&self, claims: &mut Claims, guests: usize) {
+        let silent = (Claim::default(), guests as u32 - self.0.iter().map(|(_, guests)| guests).sum::<u32>());
+        for (claim, guests) in self.0.iter().chain([&silent]).filter(|(_, guests)| *guests > 0) {
+            *claims.entry(claim.clone()).or_default() += guests;
+        }
+    }
+}
+
+impl<T: Default + PartialEq> Cohorts<T> {
+    /// What the guests of a cohort have said.
+    pub fn said_by(&self, cohort: Cohort) -> Option<&T> {
+        Some(&self.0.get(usize::from(cohort.0).checked_sub(1)?)?.0)
+    }
+
+    /// Moves a guest to the cohort that says this.
+    pub fn change(&mut self, cohort: &mut Cohort, said: T) {
+        self.leave(*cohort);
+        *cohort = self.join(said);
     }
 
     pub fn leave(&mut self, cohort: Cohort) {
@@ -49,19 +69,11 @@ impl Cohorts {
         self.leave(std::mem::take(cohort));
     }
 
-    /// Adds them to `claims`. There are so many `guests` in all.
-    pub fn add_to(&self, claims: &mut Claims, guests: usize) {
-        let silent = (Claim::default(), guests as u32 - self.0.iter().map(|(_, guests)| guests).sum::<u32>());
-        for (claim, guests) in self.0.iter().chain([&silent]).filter(|(_, guests)| *guests > 0) {
-            *claims.entry(claim.clone()).or_default() += guests;
-        }
-    }
-
-    fn get(&mut self, cohort: Cohort) -> Option<&mut (Claim, u32)> {
+    fn get(&mut self, cohort: Cohort) -> Option<&mut (T, u32)> {
         self.0.get_mut(usize::from(cohort.0).checked_sub(1)?)
     }
 
-    fn join(&mut self, claim: Claim) -> Cohort {
+    fn join(&mut self, claim: T) -> Cohort {
         let same = self.0.iter().position(|(other, _)| *other == claim);
         let place = same.or_else(|| self.0.iter().position(|(_, guests)| *guests == 0)).unwrap_or(self.0.len());
         let Ok(number) = u8::try_from(place + 1) else { return Cohort::default() };

@@ -25,6 +25,8 @@ const PUSH: u8 = 0xF5;
 const ACK: u8 = 0xF6;
 const GAPS: u8 = 0xF7;
 const USUAL_ECHO: u8 = 0xF8;
+const PICKS: u8 = 0xF9;
+const WAIT: u8 = 0xFA;
 /// After a reply, this asks for gaps. A node takes it for padding.
 const ASKS: u8 = 0;
 /// After that, this goes before a word that is offered. A node takes both for a part of a later format.
@@ -36,6 +38,7 @@ const IS_QUIET: u8 = 0x80;
 const IS_CROWDED: u8 = 0x80;
 const PAUSE_UNIT_US: u64 = 4_000_000;
 const AGE_UNIT_US: u64 = 16_000_000;
+const WAIT_UNIT_US: u64 = 62_500;
 /// A guest is forgotten this long after its keepalive was due.
 const GRACE_US: u64 = 250_000_000;
 /// The pause of a guest that has announced none.
@@ -83,10 +86,14 @@ pub enum Control {
     /// The answer to a keepalive: a report, and the age of its sender's newest heartbeat. A *crowded* gateway
     /// has thousands of idle guests, and is not to be told by each of them what another gateway has pushed.
     Reply { id: u32, received_bytes: u32, heartbeat_age_us: u64, is_crowded: bool },
-    /// Goes before each of the `count` frames, up to 15, that a gateway sends to all its idle guests.
+    /// Goes before each of the `count` frames, up to 15, that bring a guest to its gateway's state.
     Push { token: Token, index: u8, count: u8 },
     /// The answer to a whole push, with what its sender then knows.
     Ack { token: Token, digest: Digest },
+    /// Goes before the bytes of a truck's [`Picks`](super::picks::Picks).
+    Picks,
+    /// A crowded gateway has heard the truck, whose node should send nothing for this long, or until it is pushed to.
+    Wait { pause_us: u64 },
 }
 
 /// All that a gateway needs to know of an idle truck.
@@ -115,7 +122,11 @@ impl Terms {
 impl Control {
     /// `None` if the frame is of another kind, or malformed.
     pub fn parse(frame: &[u8]) -> Option<Self> {
-        let frame = split_gaps(frame).map_or(frame, |(_, rest)| rest);
+        let frame = match *frame {
+            [PICKS, ..] => return Some(Self::Picks),
+            [WAIT, pause] => return Some(Self::Wait { pause_us: u64::from(pause) * WAIT_UNIT_US }),
+            _ => split_gaps(frame).map_or(frame, |(_, rest)| rest),
+        };
         let (&[kind, a, b, c, d, e, f, g, h], rest) = frame.split_first_chunk::<FRAME_BYTES>()?;
         let (cookie, id) = ([a, b, c, d, e, f, g, h], u32::from_be_bytes([a, b, c, d]));
         let received_bytes = u32::from_be_bytes([e, f, g, h]);
@@ -185,6 +196,8 @@ impl Control {
             }
             Self::Push { token, index, count } => put(&[&[PUSH], &token, &[index << 4 | count]]),
             Self::Ack { token, digest } => put(&[&[ACK], &token, &digest]),
+            Self::Picks => put(&[&[PICKS]]),
+            Self::Wait { pause_us } => put(&[&[WAIT, (pause_us / WAIT_UNIT_US).min(u8::MAX.into()) as u8]]),
         }
     }
 

@@ -209,7 +209,8 @@ impl Allowance {
 }
 
 impl Traffic {
-    pub(crate) fn of(is_urgent: bool) -> Self {
+    /// Urgent, or else ordinary.
+    pub fn of(is_urgent: bool) -> Self {
         if is_urgent { Self::Urgent } else { Self::Ordinary }
     }
 }

@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 use super::view::needy;
 use super::{LinkConfig, OnAir, Traffic, View, advert};
 use crate::node::coverage::Digests;
-use crate::statement::Statement;
-use crate::wire::{Advert, ClassFilter, MAX_PARTS, Part, PeerState, Priority, Request, Synopsis};
-use crate::{Bytes, Version};
+use crate::statement::{Statement, Trust};
+use crate::wire::{Advert, ClassFilter, Inventory, MAX_PARTS, Part, PeerState, Priority, Request, Synopsis};
+use crate::{Bytes, ClassId, Version};
 
 /// A copy of what a node's reports say, from [`Node::template`](crate::node::Node::template).
 #[derive(Clone, Default)]
@@ -20,6 +20,8 @@ pub struct Template {
     pieces: BTreeSet<Bytes>,
     /// The issuer's newest heartbeat, if there is one, and then each delegate's.
     pub heartbeats: Vec<Statement>,
+    /// The classes that each of them is a delegate's word on. The issuer's has none.
+    pub delegated: Vec<Vec<ClassId>>,
     /// Whether the node may learn something from a peer that knows the same releases, which only a link can ask for.
     pub is_curious: bool,
     /// See [`Node::digests`](crate::node::Node::digests).
@@ -45,6 +47,10 @@ pub struct PeerReport {
     pub state: PeerState,
     /// The peer's [`Node::digest`](crate::node::Node::digest).
     pub digest: u32,
+    /// The epoch of its newest root.
+    pub epoch: u32,
+    /// The page of its inventory, if it has sent one.
+    pub inventory: Option<Inventory>,
     /// The symbols that it asks for.
     pub requests: Vec<Request>,
     /// Whether it knows the same as the node, and asks for nothing.
@@ -68,6 +74,7 @@ impl Template {
             shortcuts: ClassFilter::of(advert::revocations(catalog, ClassFilter::ALL).map(|it| it.class.id())),
             pieces: statements.flat_map(Statement::pieces).cloned().collect(),
             heartbeats: catalog.heartbeats().cloned().collect(),
+            delegated: catalog.heartbeats().map(|heartbeat| delegated_to(&catalog.trust, heartbeat)).collect(),
             is_curious: is_curious || needy(view).next().is_some() || catalog.twin_root.is_some(),
             digests,
             fountain: view.fountain.cloned(),
@@ -109,7 +116,7 @@ impl Template {
             }
             if frame.is_empty() {
                 return match (state, advert) {
-                    (Some(state), Some(advert)) => PeerFrame::Report(self.compare(state, &advert, requests)),
+                    (Some(state), Some(advert)) => PeerFrame::Report(self.compare(state, advert, requests)),
                     (Some(state), None) => PeerFrame::Probe(Traffic::of(self.disagrees_with(&state))),
                     (None, None) if requests.is_empty() => PeerFrame::Repeat,
                     _ => PeerFrame::Other,
@@ -123,7 +130,7 @@ impl Template {
         state.synopsis.urgent_digest != self.synopsis.urgent_digest
     }
 
-    fn compare(&self, state: PeerState, advert: &Advert, requests: Vec<Request>) -> PeerReport {
+    fn compare(&self, state: PeerState, advert: Advert, requests: Vec<Request>) -> PeerReport {
         let (theirs, digest) = (state.synopsis, advert::digest_with_epoch(advert.digest, advert.epoch));
         let disagrees = self.disagrees_with(&state);
         let lacks_urgent = disagrees
@@ -140,6 +147,8 @@ impl Template {
             is_level: knows_all && advert.lacking.is_empty(),
             lacks_heartbeat: advert.heartbeat < self.advert.heartbeat,
             traffic: Traffic::of(lacks_urgent),
+            epoch: advert.epoch,
+            inventory: advert.inventory,
         }
     }
 
@@ -160,4 +169,10 @@ impl Template {
         PeerState { stamp: 0, echo, wants_reply: echo.is_none(), rate_bps, mtu, synopsis: self.synopsis }.write(out);
         self.advert.write(out);
     }
+}
+
+/// The classes of the delegate that has signed a heartbeat.
+fn delegated_to(trust: &Trust, heartbeat: &Statement) -> Vec<ClassId> {
+    let key = usize::from(heartbeat.head().signer).checked_sub(1).and_then(|it| trust.root().release_keys.get(it));
+    key.into_iter().flat_map(|key| &key.classes).map(|class| class.id()).collect()
 }

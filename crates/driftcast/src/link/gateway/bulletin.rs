@@ -1,13 +1,13 @@
 //! All that the desks know of the node. It is never changed: the node's thread replaces it.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use driftcast_core::Uptime;
-use driftcast_core::node::{Stock, Template};
+use driftcast_core::node::{Chronicle, Stock, Template};
+use driftcast_core::payload::PayloadId;
+use driftcast_core::{ClassId, Uptime};
 
-use super::push::{self, Push};
 use super::row::Row;
 use crate::link::control::{Digest, Terms};
 use crate::link::cookie::Cookies;
@@ -19,14 +19,7 @@ pub struct Bulletin {
     pub named: BTreeSet<SocketAddr>,
     pub is_crowded: bool,
     pub template: Template,
-    /// The digest of a guest that has had every push. It differs from the template's while the next is being made.
-    pub told: Digest,
-    /// The pushes in progress, oldest first.
-    pub pushes: VecDeque<Arc<Push>>,
-    /// The digest of a guest that lacks only the latest news, and the bits of the pushes that tell it.
-    pub before: Option<(Digest, u16)>,
-    /// What the latest releases' guests lack, newest last.
-    pub stocks: VecDeque<Stock>,
+    pub news: Arc<News>,
     /// It is raised, and wraps, with each new heartbeat.
     pub heartbeat_serial: u16,
     /// What that was when each of the template's heartbeats came.
@@ -35,23 +28,26 @@ pub struct Bulletin {
     pub heartbeat_age: (u64, Uptime),
 }
 
+/// All that pushes are made from.
+#[derive(Clone, Default)]
+pub struct News {
+    /// Its newest state is behind the template's while the editor waits for a release's symbols.
+    pub chronicle: Chronicle,
+    /// What the latest releases' guests lack, newest last.
+    pub stocks: Vec<(ClassId, PayloadId, Stock)>,
+}
+
+impl News {
+    pub fn stock(&self, id: PayloadId) -> Option<&Stock> {
+        self.stocks.iter().find(|(_, own, _)| *own == id).map(|(.., stock)| stock)
+    }
+}
+
 impl Bulletin {
     pub fn new(cookies: Cookies) -> Self {
-        let (named, is_crowded, template, told, pushes, before, stocks) = Default::default();
-        let (heartbeat_serial, heartbeat_serials, heartbeat_age) = Default::default();
-        Self {
-            cookies,
-            named,
-            is_crowded,
-            template,
-            told,
-            pushes,
-            before,
-            stocks,
-            heartbeat_serial,
-            heartbeat_serials,
-            heartbeat_age,
-        }
+        let (named, is_crowded, template, news, heartbeat_serial, heartbeat_serials, heartbeat_age) =
+            Default::default();
+        Self { cookies, named, is_crowded, template, news, heartbeat_serial, heartbeat_serials, heartbeat_age }
     }
 
     pub fn heartbeat_age_us(&self, now: Uptime) -> u64 {
@@ -69,14 +65,18 @@ impl Bulletin {
         self.template = template;
     }
 
-    /// Whether a guest with this digest lacks nothing that it could have been told.
-    pub fn is_current(&self, digest: Digest) -> bool {
-        digest == self.told || digest == Terms::digest_of(self.template.digest())
+    /// The serial of the state that a digest names. The template's counts as the newest.
+    pub fn serial_of(&self, digest: Digest) -> Option<u32> {
+        let ([a, b, c], chronicle) = (digest, &self.news.chronicle);
+        match digest == Terms::digest_of(self.template.digest()) {
+            true => Some(chronicle.serial()),
+            false => chronicle.serial_of(u32::from_be_bytes([0, a, b, c])),
+        }
     }
 
-    /// The bits of all pushes in progress.
-    pub fn bits(&self) -> u16 {
-        push::bits(&self.pushes)
+    /// Whether a guest with this digest lacks nothing that it could have been told.
+    pub fn is_current(&self, digest: Digest) -> bool {
+        self.serial_of(digest) == Some(self.news.chronicle.serial())
     }
 
     /// Whether the heartbeat at this place in the template came after the last that the row was sent.

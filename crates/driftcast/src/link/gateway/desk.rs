@@ -7,16 +7,18 @@ use driftcast_core::node::{PeerFrame, Traffic};
 use driftcast_store::locked;
 
 use super::bulletin::Bulletin;
+use super::drafts::Drafts;
 use super::outbox::Outbox;
 use super::places::Key;
 use super::row::{Habits, Row, Seat};
 use super::rows::{SHARDS, Shard};
 use super::shared::{Counts, Shared};
 use super::stock::{Counter, Customer};
-use super::visit::{Pass, Visit};
+use super::visit::{Backlog, Pass, Visit};
 use crate::link::control::{self, Control};
 use crate::link::datagram::{self, DatagramSocket, Target};
 use crate::link::door::{Door, Limits, Verdict};
+use crate::link::picks::Picks;
 use crate::link::seal::{Unsealed, Word};
 
 /// A sweep sends about this many datagrams at a time. A socket that counts as writable has room for them.
@@ -36,8 +38,11 @@ pub struct Desk {
     pub counter: Counter,
     counts: Counts,
     now: Uptime,
-    /// When the link's rate would next allow a frame, as of [`Self::begin`].
-    free_at: Uptime,
+    /// As of [`Self::begin`].
+    backlog: Backlog,
+    drafts: Drafts,
+    /// The sweeps that the last frames have called for: each with its shard, its traffic and its time.
+    called_for: Vec<(usize, Traffic, Uptime)>,
     /// Whether a crowd waits for an urgent push. An answer to junk costs as much as a frame of that, so few are given.
     is_pressed: bool,
 }
@@ -46,31 +51,38 @@ impl Desk {
     /// It is one of so many `desks`.
     pub fn new(shared: Arc<Shared>, desks: usize) -> Self {
         let (bulletin, rate_bps) = (shared.bulletin(), shared.config.rate_bps / desks as u64);
-        let (outbox, counts, now, free_at, is_pressed) = Default::default();
+        let (outbox, counts, now, backlog, drafts, called_for, is_pressed) = Default::default();
         let counter = Counter::new(shared.clone(), desks);
-        Self { shared, bulletin, rate_bps, door: Door::new(), outbox, counter, counts, now, free_at, is_pressed }
+        let door = Door::new();
+        Self { shared, bulletin, rate_bps, door, outbox, counter, counts, now, backlog, drafts, called_for, is_pressed }
     }
 
     /// Call it before each batch of frames.
     pub fn begin(&mut self, now: Uptime) {
-        (self.now, self.bulletin) = (now, self.shared.bulletin());
+        self.read_bulletin(now);
         let sweeps = locked(&self.shared.sweeps);
-        self.free_at = sweeps.pacer.free_at();
-        self.is_pressed = self.bulletin.is_crowded && self.free_at <= now && sweeps.is_urgent_due(now);
+        self.backlog = Backlog { free_at: sweeps.pacer.free_at(), is_urgent: sweeps.is_urgent_due(now) };
+        self.is_pressed = self.bulletin.is_crowded && self.backlog.free_at <= now && self.backlog.is_urgent;
+    }
+
+    fn read_bulletin(&mut self, now: Uptime) {
+        (self.now, self.bulletin) = (now, self.shared.bulletin());
+        self.drafts.follow(&self.bulletin.news);
     }
 
     /// Acts on a frame, whatever its bytes, and says whether the node's thread must see it too.
     pub fn take(&mut self, from: Target, frame: &[u8]) -> Option<Pass> {
         self.counts.received_frames += 1;
         self.counts.received_bytes += (frame.len() + datagram::overhead_bytes(from.0)) as u64;
-        let Self { shared, bulletin, door, outbox, .. } = self;
+        let Self { shared, bulletin, door, outbox, drafts, .. } = self;
         let Some(key) = shared.rows.places.key(from).filter(|_| !bulletin.named.contains(&from.0)) else {
             return Some(Pass::Peer);
         };
         let (mut shard, limits) = (shared.rows.shard_of(key), Limits::of_rate(self.now, self.rate_bps));
-        let known =
-            shard.with_cohorts(key).map(|(row, cohorts)| (row.habits, row.habits.seal.open(frame), row, cohorts));
-        let (habits, frame, row, cohorts) = match known {
+        let known = shard
+            .with_cohorts(key)
+            .map(|(row, said, picks)| (row.habits, row.habits.seal.open(frame), row, (said, picks)));
+        let (habits, frame, row, (cohorts, picks)) = match known {
             Some((habits, Ok(frame), row, cohorts)) => (habits, frame, row, cohorts),
             Some((_, Err(Unsealed::TooOld { is_first }), row, _)) => {
                 // Its row is kept, so that it is not counted again.
@@ -101,7 +113,7 @@ impl Desk {
                     Verdict::Refuse => self.counts.dropped_frames += 1,
                     Verdict::Ignore => {}
                 }
-                return (!is_control).then_some(Pass::Stranger);
+                return (!is_control && !bulletin.is_crowded).then_some(Pass::Stranger);
             }
         };
         let customer = Customer { target: from, seal: habits.seal, mtu: habits.mtu };
@@ -114,21 +126,35 @@ impl Desk {
         let asks = digests
             .filter(|_| row.habits.seal.is_agreed())
             .is_some_and(|digests| cohorts.hear(&mut row.cohort, digests, frame));
-        let is_poll = || matches!(Control::parse(frame), Some(Control::Poll { .. } | Control::Keepalive { .. }));
-        let is_shed = self.is_pressed && row.was_heard_this_second(self.now) && row.seat != Seat::Linked && is_poll();
-        let mut visit = Visit { shared, bulletin, door, limits, free_at: self.free_at, outbox, target: from, row };
-        let pass = if is_shed { None } else { visit.take(frame, asks) };
+        let control = Control::parse(frame);
+        if control == Some(Control::Picks) {
+            picks.change(&mut row.picks, Picks::read(&frame[1..]));
+        }
+        let is_poll = matches!(control, Some(Control::Poll { .. } | Control::Keepalive { .. }));
+        let is_shed = self.is_pressed && row.was_heard_this_second(self.now) && row.seat != Seat::Linked && is_poll;
+        let (backlog, target) = (self.backlog, from);
+        let mut visit =
+            Visit { shared, bulletin, door, limits, backlog, outbox, drafts, target, row, picks, due: None };
+        let (pass, due) = (if is_shed { None } else { visit.take(frame, asks) }, visit.due);
         if row.habits != habits {
             (row.is_saved, shard.has_unsaved) = (false, true);
         }
+        self.called_for.extend(due.map(|(traffic, at)| (shard.number, traffic, at)));
         pass
     }
 
-    /// Sends the answers to a batch of frames.
-    pub fn flush(&mut self, socket: &DatagramSocket) {
-        if self.outbox.wire_bytes > 0 {
-            locked(&self.shared.sweeps).pacer.spend(self.now, self.outbox.wire_bytes, self.shared.config.rate_bps);
+    /// Ends a batch of frames. Their answers are left in the outbox.
+    pub fn end(&mut self) {
+        if self.outbox.wire_bytes > 0 || !self.called_for.is_empty() {
+            let mut sweeps = locked(&self.shared.sweeps);
+            sweeps.pacer.spend(self.now, self.outbox.wire_bytes, self.shared.config.rate_bps);
+            self.called_for.drain(..).for_each(|(shard, traffic, at)| sweeps.call_for(shard, traffic, at));
         }
+    }
+
+    /// [`Self::end`], and sends those answers.
+    pub fn flush(&mut self, socket: &DatagramSocket) {
+        self.end();
         self.send(socket);
     }
 
@@ -136,11 +162,10 @@ impl Desk {
     pub fn offer_heartbeats(&mut self, now: Uptime, socket: &DatagramSocket) {
         self.begin(now);
         for number in (0..SHARDS).take_while(|_| socket.has_room()) {
-            let Self { shared, bulletin, door, outbox, .. } = self;
-            for row in shared.rows.shard(number).rows().iter_mut().filter(|row| row.is_served_unasked()) {
-                let (target, limits) = (shared.rows.places.target(row.key), Limits::of_rate(now, self.rate_bps));
-                Visit { shared, bulletin, door, limits, free_at: now, outbox, target, row }.offer_heartbeats();
-            }
+            self.visit_rows(number, usize::MAX, Row::is_served_unasked, |mut visit| {
+                visit.offer_heartbeats();
+                true
+            });
             self.flush(socket);
         }
     }
@@ -154,40 +179,57 @@ impl Desk {
     /// Adds some of those datagrams to the outbox, and returns whether a sweep was due.
     pub fn fill(&mut self, now: Uptime) -> bool {
         let Some(mut sweep) = locked(&self.shared.sweeps).take(now) else { return false };
-        self.bulletin = self.shared.bulletin();
-        let Self { shared, bulletin, door, outbox, .. } = self;
-        let (is_urgent, limits) = (sweep.push.traffic == Traffic::Urgent, Limits::of_rate(now, self.rate_bps));
+        self.read_bulletin(now);
+        let (serial, before_bytes) = (self.bulletin.news.chronicle.serial(), self.outbox.wire_bytes);
         // Links keep a little of the rate beside a revocation, and half of it beside anything else.
-        let rate_bps = shared.config.rate_bps / 16 * if is_urgent { 15 } else { 8 };
-        // All calls say the same, so only one push makes them to a silent guest.
-        let is_caller =
-            bulletin.pushes.iter().max_by_key(|push| push.traffic).is_some_and(|it| Arc::ptr_eq(it, &sweep.push));
-        let mut shard = shared.rows.shard(sweep.shard);
-        sweep.end = sweep.end.min(shard.rows().len());
-        for row in shard.rows()[..sweep.end].iter_mut().rev() {
-            sweep.end -= 1;
-            let is_owed = row.done & sweep.push.bit() == 0 && row.is_served_unasked();
-            sweep.count_row(is_owed);
-            let is_spared = row.is_silent() && (!is_caller || (!sweep.is_late() && row.has_had_prompt_calls()));
-            if is_owed
-                && !is_spared
-                && (is_urgent || !row.habits.holds_back)
-                && !sweep.is_early_for(row.round_trip_us().unwrap_or(0))
-            {
-                let target = shared.rows.places.target(row.key);
-                Visit { shared, bulletin, door, limits, free_at: now, outbox, target, row }
-                    .push(&sweep.push, sweep.is_full());
-                let has_used_rate = outbox.wire_bytes as u64 * 8_000_000 >= rate_bps * SWEEP_US;
-                if outbox.datagrams().len() >= SWEEP_DATAGRAMS || has_used_rate {
-                    break;
-                }
-            }
-        }
-        drop(shard);
-        let mut sweeps = locked(&shared.sweeps);
-        sweeps.pacer.spend(now, outbox.wire_bytes, rate_bps);
-        sweeps.give_back(now, sweep);
+        let rate_bps = self.shared.config.rate_bps / 16 * if sweep.traffic == Traffic::Urgent { 15 } else { 8 };
+        // A guest that has not sealed may be too old, or forged.
+        let is_behind = |row: &Row| !row.progress.is_level(serial) && row.habits.seal.is_agreed();
+        let (end, rows) = self.visit_rows(sweep.shard, sweep.end, is_behind, |mut visit| {
+            visit.sweep(&mut sweep);
+            let has_used_rate = visit.outbox.wire_bytes as u64 * 8_000_000 >= rate_bps * SWEEP_US;
+            visit.outbox.datagrams().len() < SWEEP_DATAGRAMS && !has_used_rate
+        });
+        (sweep.end, sweep.rows) = (end, rows);
+        let mut sweeps = locked(&self.shared.sweeps);
+        sweeps.pacer.spend(now, self.outbox.wire_bytes - before_bytes, rate_bps);
+        sweeps.give_back(sweep);
         true
+    }
+
+    /// Visits those of a shard's rows before `end` that are `wanted`, last first, for as long as `goes_on`. Returns the
+    /// place where it stopped, and how many rows the shard has.
+    fn visit_rows(
+        &mut self,
+        number: usize,
+        end: usize,
+        wanted: impl Fn(&Row) -> bool,
+        mut goes_on: impl FnMut(Visit<'_>) -> bool,
+    ) -> (usize, usize) {
+        let Self { shared, bulletin, door, outbox, drafts, .. } = self;
+        let (mut shard, limits, backlog) =
+            (shared.rows.shard(number), Limits::of_rate(self.now, self.rate_bps), self.backlog);
+        let (rows, picks) = shard.with_picks();
+        let end = end.min(rows.len());
+        let stop = rows[..end].iter_mut().rposition(|row| {
+            wanted(row) && {
+                let target = shared.rows.places.target(row.key);
+                !goes_on(Visit {
+                    shared,
+                    bulletin,
+                    door,
+                    limits,
+                    backlog,
+                    outbox,
+                    drafts,
+                    target,
+                    row,
+                    picks,
+                    due: None,
+                })
+            }
+        });
+        (stop.unwrap_or(0), rows.len())
     }
 
     fn send(&mut self, socket: &DatagramSocket) {
@@ -207,15 +249,18 @@ fn admit(
     round_trip_us: u64,
     word: Option<Word>,
 ) -> bool {
-    if let Some((row, cohorts)) = shard.with_cohorts(key) {
+    if let Some((row, cohorts, picks)) = shard.with_cohorts(key) {
         row.habits.seal.hear_echo(word);
         cohorts.forget(&mut row.cohort);
+        picks.forget(&mut row.picks);
+        row.progress.hurry();
         (row.is_saved, shard.has_unsaved) = (false, true);
         return false;
     }
     let mut row = Row::new(key, Habits::default(), now);
     row.habits.seal.hear_echo(word);
-    (row.done, row.heartbeats) = (bulletin.bits(), bulletin.heartbeat_serial);
+    row.progress.place(bulletin.news.chronicle.serial() as u16);
+    row.heartbeats = bulletin.heartbeat_serial;
     row.note_round_trip(round_trip_us);
     shard.insert(row)
 }

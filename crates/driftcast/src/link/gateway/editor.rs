@@ -1,142 +1,107 @@
-//! Turns what the node learns into bulletins and pushes. It runs on the node's thread.
+//! Turns what the node learns into bulletins, and starts the sweeps. It runs on the node's thread.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::collections::BTreeMap;
 
-use driftcast_core::Uptime;
-use driftcast_core::node::{Node, Stock, Told, Traffic, Untold};
+use driftcast_core::node::{Chronicle, Node, Told, Traffic, Untold};
 use driftcast_core::payload::PayloadId;
+use driftcast_core::{ClassId, Uptime};
 use driftcast_store::locked;
 
-use super::bulletin::Bulletin;
-use super::push::{self, Item, Push, SLOTS};
+use super::bulletin::{Bulletin, News};
 use super::shared::Shared;
-use super::sweeps::Sweeps;
-use crate::link::control::{self, Terms};
 
 /// A statement waits this long for its symbols to arrive and be minted. Guests that are told sooner would all ask for them.
 const STOCK_WAIT_US: u64 = 1_000_000;
-/// A push is forgotten this long after it began, by when its rounds are over and most guests have sent a keepalive.
-const PUSH_LIFE_US: u64 = 320_000_000;
-/// Some slots stay free, since a desk may go on using the last bulletin for a moment.
-const MAX_PUSHES: usize = SLOTS as usize - MAX_NEW_PUSHES;
-/// What does not fit in this many pushes at once is left to links.
-const MAX_NEW_PUSHES: usize = 4;
-/// No path is measured before a push, so its frames are no larger than nearly all paths carry.
-const LARGEST_FRAME_BYTES: usize = 1_400;
+/// A crowd is told of a routine release once the gateway has it, or after this long. Its requests would slow the
+/// gateway's own fetch.
+const FETCH_WAIT_US: u64 = 30_000_000;
 /// Each takes at most 360 kB.
 const MAX_STOCKS: usize = 8;
 
+#[derive(Default)]
 pub struct Editor {
-    told: Told,
     /// The node's count of changes when it was last looked at.
     changes: Option<u64>,
     /// When to push what is untold, even without its symbols.
     pub due_at: Option<Uptime>,
-    /// The payloads that guests lack, with each stock that has not yet gone into a bulletin.
-    awaited: BTreeMap<PayloadId, Option<Stock>>,
-    pushes: u64,
-    /// The slots that no push has. The longest unused is first, since a desk may still hold a push that has just ended.
-    free_slots: VecDeque<u8>,
+    /// Since when each untold release has waited.
+    waiting: BTreeMap<(ClassId, Traffic), Uptime>,
+    /// The payloads that guests lack, and whose stocks have been ordered.
+    awaited: BTreeMap<PayloadId, ClassId>,
 }
 
 impl Editor {
     /// The rows have been `told` so much already.
-    pub fn new(told: Told, shared: &Shared) -> Self {
-        *locked(&shared.sweeps) = Sweeps::new(told.clone());
-        Self {
-            told,
-            changes: None,
-            due_at: None,
-            awaited: BTreeMap::new(),
-            pushes: 0,
-            free_slots: (0..SLOTS).collect(),
-        }
+    pub fn new(told: &Told, shared: &Shared) -> Self {
+        let news = News { chronicle: Chronicle::new(told), ..News::default() }.into();
+        shared.publish(Bulletin { news, ..Bulletin::clone(&shared.bulletin()) });
+        Self::default()
     }
 
-    /// Returns whether it has started a push.
+    /// Returns whether it has started sweeps.
     pub fn edit(&mut self, node: &mut Node, now: Uptime, shared: &Shared) -> bool {
         let changes = node.changes();
-        let is_due = self.due_at.is_some_and(|at| at <= now);
-        let old = shared.bulletin().pushes.iter().take_while(|push| now.since(push.began) >= PUSH_LIFE_US).count();
-        // On a slow link, the first round may still be going on.
-        let over = if old > 0 && !locked(&shared.sweeps).is_busy() { old } else { 0 };
-        if self.changes.replace(changes) == Some(changes) && !is_due && over == 0 {
+        if self.changes.replace(changes) == Some(changes) && self.due_at.is_none_or(|at| at > now) {
             return false;
         }
         let heartbeat_age = (node.heartbeat_age_us(now), now);
         let mut bulletin = Bulletin { heartbeat_age, ..Bulletin::clone(&shared.bulletin()) };
         bulletin.set_template(node.template());
-        let untold = if shared.rows.count() > 0 { node.untold(&self.told) } else { Vec::new() };
-        let lacked = || untold.iter().filter_map(|untold| Some(untold.lack?.0)).take(MAX_STOCKS);
-        if lacked().next().is_some() {
-            self.awaited = lacked().map(|id| (id, self.awaited.remove(&id).flatten())).collect();
+        let (mut news, before) = (News::clone(&bulletin.news), bulletin.news.chronicle.serial());
+        let untold = if shared.rows.count() > 0 { node.untold(&news.chronicle.told(before)) } else { Vec::new() };
+        let mut has_changed = self.take_stocks(node, &untold, &mut news);
+        let withheld = self.withhold(now, &untold, bulletin.is_crowded);
+        // A revocation does not wait for a routine release, and nothing passes a revocation.
+        if withheld.iter().all(|(_, traffic)| *traffic != Traffic::Urgent) {
+            has_changed |= node.record(&mut news.chronicle, &withheld.into_iter().map(|(class, _)| class).collect());
         }
-        self.awaited.iter_mut().filter(|(_, stock)| stock.is_none()).for_each(|(id, stock)| *stock = node.stock(*id));
-        // A revocation does not wait for a routine release's symbols.
-        let mut most_pressing = untold.iter().take_while(|it| it.traffic == untold[0].traffic);
-        let is_awaited = |(id, _)| matches!(self.awaited.get(&id), Some(None));
-        let must_wait = !is_due && most_pressing.any(|untold| untold.lack.is_some_and(is_awaited));
-        self.due_at = must_wait.then(|| self.due_at.unwrap_or(now + STOCK_WAIT_US));
-        let mut new = Vec::new();
-        if !must_wait {
-            new = self.make_pushes(node, now, &untold, &mut bulletin, shared);
-            bulletin.stocks.extend(self.awaited.extract_if(.., |_, stock| stock.is_some()).filter_map(|(_, it)| it));
-            bulletin.stocks.drain(..bulletin.stocks.len().saturating_sub(MAX_STOCKS));
-            self.told = node.told();
+        let serial = news.chronicle.serial();
+        if has_changed {
+            bulletin.news = news.into();
         }
-        bulletin.told = Terms::digest_of(self.told.digest);
-        let bits_before = bulletin.bits();
-        self.end_pushes(&mut bulletin.pushes, over, new.len());
-        let bits = bulletin.bits();
         shared.publish(bulletin);
-        if bits != bits_before {
-            shared.rows.shards().for_each(|mut shard| shard.rows().iter_mut().for_each(|row| row.done &= bits));
+        if serial != before {
+            locked(&shared.sweeps).start(now, serial);
         }
-        locked(&shared.sweeps).start(now, &new, bits, &self.told);
-        !new.is_empty()
+        serial != before
     }
 
-    /// Ends the first `over` pushes, and as many more as make room for the last `new` ones. Routine pushes give way
-    /// first, since their few rounds cannot stand in for those of an urgent one.
-    fn end_pushes(&mut self, pushes: &mut VecDeque<Arc<Push>>, over: usize, new: usize) {
-        self.free_slots.extend(pushes.drain(..over).map(|push| push.slot));
-        while pushes.len() > MAX_PUSHES {
-            let routine = pushes.range(..pushes.len() - new).position(|push| push.traffic != Traffic::Urgent);
-            self.free_slots.extend(pushes.remove(routine.unwrap_or(0)).map(|push| push.slot));
+    /// Orders the stocks that guests will need, and adds those that are ready. Returns whether any was.
+    fn take_stocks(&mut self, node: &mut Node, untold: &[Untold], news: &mut News) -> bool {
+        let lacked = untold.iter().filter_map(|untold| Some((untold.lack?.0, untold.class))).take(MAX_STOCKS);
+        let lacked = BTreeMap::from_iter(lacked.filter(|(id, _)| news.stock(*id).is_none()));
+        if !lacked.is_empty() {
+            self.awaited = lacked;
         }
+        let before = self.awaited.len();
+        self.awaited
+            .retain(|&id, &mut class| node.stock(id).map(|stock| news.stocks.push((class, id, stock))).is_none());
+        while news.stocks.len() > MAX_STOCKS {
+            // A stream of one class's releases must not push out the newest of another.
+            let is_superseded = |(place, (class, ..)): &(usize, &(ClassId, _, _))| {
+                news.stocks[place + 1..].iter().any(|(later, ..)| later == class)
+            };
+            let place = news.stocks.iter().enumerate().find(is_superseded).map_or(0, |(place, _)| place);
+            news.stocks.remove(place);
+        }
+        self.awaited.len() < before
     }
 
-    fn make_pushes(
-        &mut self,
-        node: &Node,
-        now: Uptime,
-        untold: &[Untold],
-        bulletin: &mut Bulletin,
-        shared: &Shared,
-    ) -> Vec<Arc<Push>> {
-        let mtu = shared.config.mtu.min(LARGEST_FRAME_BYTES) - control::PUSH_BYTES;
-        let items = untold.iter().map(|untold| {
-            let release = node.newest_releases().find(|release| *release.statement() == untold.statement);
-            // A rollout's capsule has the general release's last step, which guests have unless it is a revocation.
-            let release = release.filter(|it| it.rollout.is_none() || untold.traffic == Traffic::Urgent);
-            let stock = untold.lack.and_then(|(id, _)| self.awaited.get(&id)?.as_ref());
-            Item { untold, stock, capsule: release.and_then(|release| node.capsule_frame(release, mtu)) }
+    /// The untold releases that go on waiting.
+    fn withhold(&mut self, now: Uptime, untold: &[Untold], is_crowded: bool) -> Vec<(ClassId, Traffic)> {
+        let keys = untold.iter().map(|untold| (untold.class, untold.traffic));
+        self.waiting = keys.map(|key| (key, self.waiting.get(&key).copied().unwrap_or(now))).collect();
+        let waits = untold.iter().filter_map(|untold| {
+            let wait_us = match untold.lack {
+                _ if is_crowded && untold.traffic != Traffic::Urgent && !untold.is_whole => FETCH_WAIT_US,
+                Some((id, _)) if self.awaited.contains_key(&id) => STOCK_WAIT_US,
+                _ => 0,
+            };
+            let key = (untold.class, untold.traffic);
+            Some((self.waiting[&key] + wait_us, key)).filter(|(until, _)| *until > now)
         });
-        let packed = push::pack(items, mtu).into_iter().take(MAX_NEW_PUSHES);
-        let slots = self.free_slots.drain(..packed.len());
-        let number = |(packed, slot)| {
-            self.pushes += 1;
-            Arc::new(Push::new(slot, now, packed, bulletin.cookies.secret_for(self.pushes)))
-        };
-        let new: Vec<_> = packed.zip(slots).map(number).collect();
-        if let bits @ 1.. = push::bits(&new) {
-            for mut shard in shared.rows.shards() {
-                shard.rows().iter_mut().for_each(|row| (row.done, row.served, row.misses) = (row.done & !bits, 0, 0));
-            }
-            bulletin.before = Some((Terms::digest_of(self.told.digest), bits));
-            bulletin.pushes.extend(new.iter().cloned());
-        }
-        new
+        let (until, withheld): (Vec<_>, _) = waits.unzip();
+        self.due_at = until.into_iter().min();
+        withheld
     }
 }

@@ -5,12 +5,15 @@
 //! thread works the desk itself until there are many rows, and then starts a crew. See `journal/gateway-rows.md`.
 
 mod bulletin;
+mod catch_up;
 mod crew;
 mod desk;
+mod drafts;
 mod editions;
 mod editor;
 mod outbox;
 mod places;
+mod progress;
 mod push;
 mod register;
 mod row;
@@ -103,7 +106,7 @@ impl Gateway {
         let now = wiring.now.uptime;
         let saver = (!wiring.node().is_issuers()).then(|| Saver::new(data, wiring.spec().label()));
         let told = saver.as_ref().and_then(|saver| saver.load(&shared, wiring.patience(), now));
-        let mut editor = Editor::new(told.unwrap_or_else(|| wiring.node().told()), &shared);
+        let mut editor = Editor::new(&told.unwrap_or_else(|| wiring.node().told()), &shared);
         editor.edit(wiring.node_mut(), now, &shared);
         Self {
             desk: Desk::new(shared.clone(), 1),
@@ -275,7 +278,10 @@ impl Gateway {
         let bulletin = self.shared.bulletin();
         seats::with_row(&self.shared, target, |row| {
             (row.seat, row.heartbeats) = (Seat::Idle, bulletin.heartbeat_serial);
-            row.done |= if is_idle { bulletin.bits() } else { 0 };
+            if is_idle {
+                row.progress.place(bulletin.news.chronicle.serial() as u16);
+                row.progress.misses = 0;
+            }
             row.count_unanswered(if is_silent { SILENT_BYTES.into() } else { 0 });
             row.habits.holds_back &= !is_idle;
             self.shared.owes_edition.fetch_or(row.subscriber.is_some_and(|it| it.is_owed), Ordering::Relaxed);
@@ -284,5 +290,12 @@ impl Gateway {
             path.mtu.inspect(|&mtu| (row.habits.mtu, row.is_narrowed) = (most.min(mtu as u16), is_narrowed));
             path.round_trip_us.inspect(|&round_trip_us| row.note_round_trip(round_trip_us));
         });
+        // What was left to the link is now owed by the desks.
+        if let Some(key) = self.shared.rows.places.key(target).filter(|_| !is_idle) {
+            let (shard, mut sweeps) = (self.shared.rows.number_of(key), locked(&self.shared.sweeps));
+            let traffics = [Traffic::Urgent, Traffic::Ordinary];
+            traffics.into_iter().for_each(|traffic| sweeps.call_for(shard, traffic, self.counted_at));
+            self.crew.iter().for_each(Crew::wake);
+        }
     }
 }

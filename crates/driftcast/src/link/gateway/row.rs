@@ -5,6 +5,7 @@ use driftcast_core::wire::PeerState;
 use driftcast_core::{MIN_MTU, Uptime};
 
 use super::places::Key;
+use super::progress::Progress;
 use crate::link::cohorts::Cohort;
 use crate::link::control::{self, Terms};
 use crate::link::seal::Seal;
@@ -13,6 +14,8 @@ use crate::link::seal::Seal;
 pub const SILENT_BYTES: u16 = 3_000;
 /// It is then called as promptly as any other for this many bytes more.
 const PROMPT_CALL_BYTES: u16 = 1_000;
+/// Any other guest is silent after this many times as much. Each release would send it all that it has missed again.
+const UNMETERED_TIMES: usize = 8;
 const MINUTE_US: u64 = 60_000_000;
 /// The row of a guest whose keepalive is overdue is saved again after each silence of this length.
 const SILENCE_STEP_US: u64 = 32_000_000;
@@ -65,6 +68,7 @@ pub struct Row {
     pub habits: Habits,
     pub seat: Seat,
     pub cohort: Cohort,
+    pub picks: Cohort,
     pub subscriber: Option<Subscriber>,
     /// It is negative if that was before the uptime began.
     heard_s: i32,
@@ -72,16 +76,11 @@ pub struct Row {
     pub received_bytes: u32,
     /// In milliseconds, or 0 if it is unknown.
     round_trip_ms: u16,
-    /// What pushes have cost a metered guest since it was last heard.
+    /// What pushes have cost since it was last heard, as a metered guest counts.
     unanswered_bytes: u16,
-    /// One bit for each push in progress, which is set once that need not be sent again.
-    pub done: u16,
+    pub progress: Progress,
     /// The serial of the last heartbeats that it was sent.
     pub heartbeats: u16,
-    /// How much of the stocks it has been given since the last push, in leaves.
-    pub served: u8,
-    /// How often since the last push it has seemed to need a link.
-    pub misses: u8,
     /// Whether its last link found that large frames vanish, which the next need not find again.
     pub is_narrowed: bool,
     pub is_saved: bool,
@@ -156,25 +155,17 @@ impl Row {
             habits,
             seat: Seat::Idle,
             cohort: Cohort::default(),
+            picks: Cohort::default(),
             subscriber: None,
             heard_s: seconds(now) - i32::from(habits.silent_steps) * (SILENCE_STEP_US / 1_000_000) as i32,
             received_bytes: 0,
             round_trip_ms: 0,
             unanswered_bytes: 0,
-            done: 0,
+            progress: Progress::default(),
             heartbeats: 0,
-            served: 0,
-            misses: 0,
             is_narrowed: false,
             is_saved: false,
         }
-    }
-
-    /// Returns how many there had been.
-    pub fn count_miss(&mut self) -> u8 {
-        let before = self.misses;
-        self.misses = before.saturating_add(1);
-        before
     }
 
     pub fn note_heard(&mut self, now: Uptime) {
@@ -190,12 +181,11 @@ impl Row {
     }
 
     pub fn count_unanswered(&mut self, wire_bytes: usize) {
-        if self.habits.is_metered {
-            self.unanswered_bytes = (usize::from(self.unanswered_bytes) + wire_bytes).try_into().unwrap_or(u16::MAX);
-        }
+        let bytes = if self.habits.is_metered { wire_bytes } else { wire_bytes / UNMETERED_TIMES };
+        self.unanswered_bytes = (usize::from(self.unanswered_bytes) + bytes).try_into().unwrap_or(u16::MAX);
     }
 
-    /// Whether the desks send it pushes and heartbeats. A guest that has not sealed may be too old, or forged.
+    /// Whether the desks send it heartbeats. A guest that has not sealed may be too old, or forged.
     pub fn is_served_unasked(&self) -> bool {
         self.seat != Seat::Linked && self.habits.seal.is_agreed()
     }

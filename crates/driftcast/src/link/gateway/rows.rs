@@ -1,7 +1,7 @@
 //! The table of rows. It is cut into shards by a secret hash of the address, so that threads rarely wait for each other.
 
 use std::collections::BTreeMap;
-use std::hash::{BuildHasher, RandomState};
+use std::hash::{BuildHasher, DefaultHasher, Hash, Hasher, RandomState};
 use std::net::IpAddr;
 use std::sync::{Mutex, MutexGuard};
 
@@ -13,6 +13,7 @@ use super::places::{Key, Places};
 use super::row::Row;
 use crate::link::cohorts::{Claims, Cohorts};
 use crate::link::datagram::host_of;
+use crate::link::picks::Picks;
 
 pub const SHARDS: usize = 64;
 /// A full shard looks among this many rows for the host that has the most.
@@ -21,7 +22,8 @@ const SAMPLE_ROWS: usize = 64;
 pub struct Rows {
     pub places: Places,
     shards: Vec<Mutex<Shard>>,
-    hasher: RandomState,
+    /// It has been given the secret.
+    hasher: DefaultHasher,
 }
 
 #[derive(Default)]
@@ -32,15 +34,20 @@ pub struct Shard {
     index: HashTable<u16>,
     hasher: RandomState,
     cohorts: Cohorts,
+    picks: Cohorts<Picks>,
+    pub number: usize,
     /// Whether any of its rows may be unsaved.
     pub has_unsaved: bool,
 }
 
 impl Rows {
-    pub fn new(most_rows: usize) -> Self {
-        let shard = || Mutex::new(Shard { most_rows: most_rows.div_ceil(SHARDS), ..Shard::default() });
-        let shards = std::iter::repeat_with(shard).take(SHARDS).collect();
-        Self { places: Places::default(), shards, hasher: RandomState::new() }
+    /// One `secret` always gives the same shards, so that a seed replays a test.
+    pub fn new(most_rows: usize, secret: [u8; 16]) -> Self {
+        let mut hasher = DefaultHasher::new();
+        hasher.write(&secret);
+        let shard = |number| Mutex::new(Shard { number, most_rows: most_rows.div_ceil(SHARDS), ..Shard::default() });
+        let shards = (0..SHARDS).map(shard).collect();
+        Self { places: Places::default(), shards, hasher }
     }
 
     pub fn shard(&self, number: usize) -> MutexGuard<'_, Shard> {
@@ -48,7 +55,14 @@ impl Rows {
     }
 
     pub fn shard_of(&self, key: Key) -> MutexGuard<'_, Shard> {
-        self.shard(self.hasher.hash_one(key) as usize)
+        self.shard(self.number_of(key))
+    }
+
+    /// The number of the key's shard.
+    pub fn number_of(&self, key: Key) -> usize {
+        let mut hasher = self.hasher.clone();
+        key.hash(&mut hasher);
+        hasher.finish() as usize % SHARDS
     }
 
     /// Locks each in turn.
@@ -80,8 +94,14 @@ impl Shard {
         self.place_of(key).map(|place| &mut self.rows[place])
     }
 
-    pub fn with_cohorts(&mut self, key: Key) -> Option<(&mut Row, &mut Cohorts)> {
-        self.place_of(key).map(|place| (&mut self.rows[place], &mut self.cohorts))
+    /// A row, with the cohorts of claims and those of picks.
+    pub fn with_cohorts(&mut self, key: Key) -> Option<(&mut Row, &mut Cohorts, &mut Cohorts<Picks>)> {
+        self.place_of(key).map(|place| (&mut self.rows[place], &mut self.cohorts, &mut self.picks))
+    }
+
+    /// [`Self::rows`], with the cohorts of their picks.
+    pub fn with_picks(&mut self) -> (&mut [Row], &Cohorts<Picks>) {
+        (&mut self.rows, &self.picks)
     }
 
     fn place_of(&self, key: Key) -> Option<usize> {
@@ -146,6 +166,7 @@ impl Shard {
     fn remove_at(&mut self, place: usize) {
         let removed = self.rows.swap_remove(place);
         self.cohorts.leave(removed.cohort);
+        self.picks.leave(removed.picks);
         if let Ok(entry) = self.index.find_entry(self.hasher.hash_one(removed.key), |&it| usize::from(it) == place) {
             entry.remove();
         }

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use driftcast_core::node::{Node, Told};
 use driftcast_core::{Now, Uptime, sha256};
 use driftcast_store::disk::parent;
-use driftcast_store::{Disk, RealDisk, locked};
+use driftcast_store::{Disk, RealDisk};
 use tracing::warn;
 
 use super::saved::{self, MAX_FILE_BYTES, ROW_BYTES, TOLD_BYTES};
@@ -138,7 +138,7 @@ fn run(path: &Path, shared: &Shared, orders: Receiver<u64>) {
 }
 
 fn save(path: &Path, shared: &Shared, written: Option<Written>, room_bytes: u64) -> io::Result<Option<Written>> {
-    let told = locked(&shared.sweeps).settled().clone();
+    let told = shared.settled();
     if shared.rows.count() == 0 {
         return written.map_or(Ok(()), |_| fs::remove_file(path)).map(|()| None);
     }

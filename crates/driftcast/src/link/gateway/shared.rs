@@ -1,9 +1,10 @@
 //! What a gateway's threads share. No thread takes a shard's lock while it holds another lock.
 
+use std::net::Ipv4Addr;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 
-use driftcast_core::node::{LinkConfig, Traffic};
+use driftcast_core::node::{LinkConfig, Told, Traffic};
 use driftcast_store::locked;
 
 use super::bulletin::Bulletin;
@@ -11,12 +12,15 @@ use super::rows::Rows;
 use super::stock::Stockroom;
 use super::sweeps::Sweeps;
 use crate::link::capacity::Capacity;
+use crate::link::cookie::Secret;
 
 pub struct Shared {
     /// The link's own rate and largest frame.
     pub config: LinkConfig,
     pub(super) capacity: Capacity,
     pub rows: Rows,
+    /// The key of the pushes' tokens.
+    pub(super) secret: Secret,
     pub sweeps: Mutex<Sweeps>,
     pub stockroom: Stockroom,
     /// What the link's accounts have yet to be told.
@@ -61,15 +65,16 @@ impl Counts {
 impl Shared {
     pub fn new(config: LinkConfig, bulletin: Bulletin, memory_limit_bytes: u64) -> Self {
         let capacity = Capacity::within(memory_limit_bytes);
-        let rows = Rows::new(capacity.rows);
+        let rows = Rows::new(capacity.rows, bulletin.cookies.secret_for(1).tag(0, (Ipv4Addr::UNSPECIFIED, 0).into()));
         let (sweeps, counts, subscribed, owes_edition, links, has_waiting) = Default::default();
-        let bulletin = Mutex::new(bulletin.into());
+        let (secret, bulletin) = (bulletin.cookies.secret_for(0), Mutex::new(bulletin.into()));
         let most_links = capacity.links.into();
         Self {
             config,
             capacity,
             most_links,
             rows,
+            secret,
             sweeps,
             stockroom: Stockroom::default(),
             counts,
@@ -87,6 +92,12 @@ impl Shared {
 
     pub fn publish(&self, bulletin: Bulletin) {
         *locked(&self.bulletin) = bulletin.into();
+    }
+
+    /// What a restart need not push again.
+    pub fn settled(&self) -> Told {
+        let serial = locked(&self.sweeps).settled();
+        self.bulletin().news.chronicle.told(serial)
     }
 
     pub fn note_waiting(&self, traffic: Traffic) {

@@ -1,31 +1,37 @@
 //! What a desk says to one guest, and when that guest needs a link in the node instead.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use driftcast_core::node::{Path, PeerFrame, PeerReport, Stock, Traffic};
+use driftcast_core::wire::draw::Draw;
 use driftcast_core::wire::{self, Part};
 use driftcast_core::{Uptime, Version};
 use driftcast_store::locked;
 
 use super::bulletin::Bulletin;
+use super::drafts::Drafts;
 use super::outbox::Outbox;
-use super::push::{self, Push};
+use super::push;
 use super::row::{Habits, Row, Seat};
 use super::shared::Shared;
-use crate::link::control::{self, Control, Digest, Terms, Token};
+use crate::link::cohorts::Cohorts;
+use crate::link::control::{self, Control, Terms};
 use crate::link::datagram::{self, Target};
 use crate::link::door::{Door, Limits};
+use crate::link::picks::Picks;
 use crate::link::seal;
 
 /// A curious node gives a link to any guest that reports, while fewer than this have one.
 const CURIOUS_LINKS: usize = 1_024;
-/// A guest that has missed the latest news is sent it again if it has no more frames than this.
-const REPAIR_FRAMES: usize = 3;
+/// For this long after a push, so many of a guest's reports may show that it lacks an urgent version, and draw no link.
+const ACTIVATION_US: u64 = 10_000_000;
+const EXCUSES: u8 = 4;
 /// The most symbols that answer one report without a window. It is TCP's first window.
 const SERVED_BYTES: usize = 14_000;
 /// The symbols that answer a report are sent at once, so the rates of both ends must carry them in this time.
 const BURST_US: u64 = 200_000;
+/// A crowd would keep that much in the uplink's queue, ahead of the next revocation.
+const CROWDED_BURST_US: u64 = 5_000;
 /// Each answer uses up at least this much of a guest's stock, so that one whose path drops them soon gets a link.
 const LEAST_SERVED_LEAVES: u32 = 64;
 
@@ -73,10 +79,19 @@ impl Guest {
     /// Marks the row as linked.
     pub(super) fn seat(row: &mut Row, traffic: Traffic) -> Self {
         let is_new = std::mem::replace(&mut row.seat, Seat::Linked) != Seat::Linked;
-        row.misses = u8::MAX;
+        row.progress.misses = u8::MAX;
         let frame_bytes = if row.is_narrowed { row.habits.mtu } else { u16::MAX };
         Self { habits: row.habits, round_trip_us: row.round_trip_us(), frame_bytes, traffic, is_new, is_asked: false }
     }
+}
+
+/// What waits to be sent, as a desk last saw it.
+#[derive(Clone, Copy, Default)]
+pub struct Backlog {
+    /// When the link's rate would allow the first frame of the outbox.
+    pub free_at: Uptime,
+    /// Whether an urgent sweep is due.
+    pub is_urgent: bool,
 }
 
 /// A row and its desk, for the length of one frame.
@@ -85,11 +100,15 @@ pub struct Visit<'a> {
     pub bulletin: &'a Bulletin,
     pub door: &'a mut Door,
     pub limits: Limits<'a>,
-    /// When the link's rate would allow the first frame of the outbox.
-    pub free_at: Uptime,
+    pub backlog: Backlog,
     pub outbox: &'a mut Outbox,
+    pub drafts: &'a mut Drafts,
     pub target: Target,
     pub row: &'a mut Row,
+    /// The cohorts of the row's shard.
+    pub picks: &'a Cohorts<Picks>,
+    /// When a sweep must next look at the row, if the frame has changed that.
+    pub due: Option<(Traffic, Uptime)>,
 }
 
 impl Visit<'_> {
@@ -103,7 +122,7 @@ impl Visit<'_> {
             return self.offer_word(control);
         }
         match control {
-            Some(Control::Ack { token, digest }) => return self.take_ack(&token, digest),
+            Some(Control::Ack { token, digest }) => return self.take_ack(&token, digest).map(Pass::Open),
             Some(Control::Keepalive { terms, .. }) => self.row.habits.hear(terms),
             Some(_) => {}
             None => {
@@ -117,6 +136,7 @@ impl Visit<'_> {
         let is_subscription = control.is_none() && self.note_subscription(frame);
         match control {
             _ if self.row.seat == Seat::Linked => {
+                self.follow_linked(control, frame);
                 Some(Pass::ToLink(Guest { is_asked: asks, ..Guest::seat(self.row, Traffic::Ordinary) }))
             }
             Some(Control::Poll { id, .. }) => {
@@ -127,7 +147,7 @@ impl Visit<'_> {
             Some(Control::Keepalive { id, terms }) => {
                 self.answer_poll(id, Some(terms), asks);
                 self.call_if_unknown();
-                self.compare(terms.digest, Traffic::Ordinary).map(Pass::Open)
+                self.take_digest(terms.digest).map(Pass::Open)
             }
             Some(_) => None,
             None if is_subscription => None,
@@ -140,26 +160,17 @@ impl Visit<'_> {
         }
     }
 
-    /// Sends the push's frames if `is_full`, they fit the path and the guest is not silent. Otherwise it sends a call.
-    pub fn push(&mut self, push: &Push, is_full: bool) {
-        let frames = if is_full && !self.row.is_silent() { push.frames_for(self.row.habits) } else { &[] };
-        let (token, count) = (push.token(self.target.0), frames.len().max(1));
-        let (before_bytes, mtu) = (self.outbox.wire_bytes, self.mtu());
-        for index in 0..count {
-            self.outbox.write(self.target, |out| {
-                let start = out.len();
-                Control::Push { token, index: index as u8, count: count as u8 }.write(out);
-                match frames.get(index) {
-                    Some(frame) => out.extend_from_slice(frame),
-                    None => self.bulletin.template.write_call(&self.shared.config, out),
+    /// Notes how far its link has brought the guest, so that the next push starts from there.
+    fn follow_linked(&mut self, control: Option<Control>, frame: &[u8]) {
+        match control {
+            Some(Control::Keepalive { terms, .. }) => _ = self.place(terms.digest),
+            Some(_) => {}
+            None => {
+                if let PeerFrame::Report(report) = self.bulletin.template.read(frame) {
+                    self.place(Terms::digest_of(report.digest));
                 }
-                let trailer = self.row.habits.seal.trailer(&out[start..]);
-                if out.len() - start + trailer.len() <= mtu {
-                    out.extend(trailer);
-                }
-            });
+            }
         }
-        self.row.count_unanswered(self.outbox.wire_bytes - before_bytes);
     }
 
     /// Sends the heartbeats that are new to a guest which wants them unasked, if the rate allows.
@@ -217,10 +228,14 @@ impl Visit<'_> {
     /// greet again, and its polls state no limits.
     fn call_if_unknown(&mut self) {
         if self.row.habits.take_call() {
-            let mut call = Vec::new();
-            self.bulletin.template.write_call(&self.shared.config, &mut call);
-            self.send_if_spare(&[self.row.habits.seal.sealed(&call)]);
+            self.call();
         }
+    }
+
+    pub(super) fn call(&mut self) {
+        let mut call = Vec::new();
+        self.bulletin.template.write_call(&self.shared.config, &mut call);
+        self.send_if_spare(&[self.row.habits.seal.sealed(&call)]);
     }
 
     /// Sends frames that include the row's new heartbeats.
@@ -231,7 +246,7 @@ impl Visit<'_> {
     }
 
     /// Sends the frames unless answers have had their share of the rate, and returns whether it did.
-    fn send_if_spare(&mut self, frames: &[Vec<u8>]) -> bool {
+    pub(super) fn send_if_spare(&mut self, frames: &[Vec<u8>]) -> bool {
         let wire_bytes = frames.iter().map(|frame| frame.len() + datagram::overhead_bytes(self.target.0)).sum();
         let may = self.door.may_answer(&self.limits, self.target.0, wire_bytes, Traffic::Ordinary);
         if may {
@@ -251,108 +266,93 @@ impl Visit<'_> {
 
     /// `is_owed` is given each heartbeat's place in the template.
     fn frames_of_heartbeats(&self, is_owed: impl Fn(usize) -> bool) -> Vec<Vec<u8>> {
-        let owed = self.bulletin.template.heartbeats.iter().enumerate().filter(|(place, _)| is_owed(*place));
+        let template = &self.bulletin.template;
+        let is_owed = |place: usize| is_owed(place) && self.picks().wants_heartbeat_of(&template.delegated[place]);
+        let owed = template.heartbeats.iter().enumerate().filter(|(place, _)| is_owed(*place));
         owed.filter_map(|(_, heartbeat)| wire::statement_frames(heartbeat, self.mtu())).flatten().collect()
-    }
-
-    fn take_ack(&mut self, token: &Token, digest: Digest) -> Option<Pass> {
-        let bulletin = self.bulletin;
-        let place = bulletin.pushes.iter().position(|push| push.is_named_by(token, self.target.0))?;
-        // A guest that is current needs no earlier push either. An old token says nothing of a later one.
-        let (push, first) = (&bulletin.pushes[place], if bulletin.is_current(digest) { 0 } else { place });
-        self.row.done |= push::bits(bulletin.pushes.range(first..=place));
-        let awaits_more = bulletin.bits() & !self.row.done != 0 || self.row.seat == Seat::Linked;
-        if awaits_more { None } else { self.compare(digest, push.traffic).map(Pass::Open) }
-    }
-
-    /// Asks for a link, unless the digest is current or a push will make it so.
-    fn compare(&mut self, digest: Digest, traffic: Traffic) -> Option<Guest> {
-        if self.bulletin.is_current(digest) || self.repair(digest) {
-            return None;
-        }
-        let owed = self.bulletin.pushes.iter().filter(|push| self.row.done & push.bit() == 0);
-        self.ask_for_link(owed.map(|push| push.traffic).fold(traffic, Traffic::max))
-    }
-
-    /// Returns whether a push is on its way that should bring a guest with this digest level. That is believed twice,
-    /// since a keepalive and a report often come together.
-    fn repair(&mut self, digest: Digest) -> bool {
-        let (bulletin, misses) = (self.bulletin, self.row.count_miss());
-        let missed = bulletin.before.filter(|(before, _)| *before == digest).map_or(0, |(_, bits)| bits);
-        let pushes = || bulletin.pushes.iter().filter(|push| push.bit() & missed != 0);
-        let habits = self.row.habits;
-        let fits = |push: &Arc<Push>| !push.frames_for(habits).is_empty();
-        let frames = pushes().map(|push| push.frames_for(habits).len()).sum();
-        let is_short = (1..=REPAIR_FRAMES).contains(&frames) && pushes().all(fits);
-        match misses {
-            _ if habits.holds_back => false,
-            0 if is_short && self.has_rate_for(frames * self.mtu()) => {
-                self.row.done &= !missed;
-                pushes().for_each(|push| self.push(push, true));
-                true
-            }
-            1 if is_short => self.row.done & missed != missed,
-            0 | 1 => {
-                let mut owed = bulletin.pushes.iter().filter(|push| self.row.done & push.bit() == 0);
-                owed.any(fits) && locked(&self.shared.sweeps).is_busy()
-            }
-            _ => false,
-        }
     }
 
     fn take_report(&mut self, report: &PeerReport) -> Option<Guest> {
         let (bulletin, state, digest) = (self.bulletin, &report.state, Terms::digest_of(report.digest));
         self.row.habits.holds_back = state.synopsis.holds_back;
+        self.place(digest);
         let is_curious = bulletin.template.is_curious && self.shared.links.load(Ordering::Relaxed) < CURIOUS_LINKS;
         // A guest that reports as soon as a push has come still lacks its urgent version, and reports again once it has it.
         let is_activating = !report.is_level && report.knows_all && self.is_excused_by_push();
         if (report.is_level || is_activating) && !is_curious {
-            let mut frames = self.heartbeat_frames(report.lacks_heartbeat, state.echo.is_none());
-            let mut answer = Vec::new();
-            bulletin.template.write_answer(&self.shared.config, state, &mut answer);
-            if !answer.is_empty() {
-                answer.extend(self.row.habits.seal.trailer(&answer));
-            }
-            frames.push(answer);
-            self.answer(&frames);
+            self.answer_report(report);
             self.row.seat = Seat::Idle;
+            self.row.progress.misses = if report.is_level { 0 } else { self.row.progress.misses };
             return None;
         }
+        let differs = report.digest != bulletin.template.digest();
         let is_answered = match report.requests[..] {
-            [] => !bulletin.is_current(digest) && self.repair(digest),
+            [] => differs && self.take_difference(report, digest),
+            // The push may have later releases, which need other symbols.
+            _ if differs && !bulletin.is_current(digest) => {
+                self.take_difference(report, digest) && (self.serve(report).is_some() || self.was_just_pushed())
+            }
             _ => !state.synopsis.holds_back && self.serve(report).is_some(),
         };
+        // A push may have brought what was urgent.
+        if self.row.seat == Seat::Waiting(Traffic::Urgent) && report.traffic != Traffic::Urgent {
+            self.row.seat = Seat::Waiting(Traffic::Ordinary);
+            self.shared.note_waiting(Traffic::Ordinary);
+        }
         if is_answered { None } else { self.ask_for_link(report.traffic) }
     }
 
-    /// Whether a push is in progress or has just been repaired, and the guest has not often been excused already.
-    fn is_excused_by_push(&mut self) -> bool {
-        match self.row.count_miss() {
-            0 => locked(&self.shared.sweeps).is_busy(),
-            misses => misses <= 3,
+    /// Sends the node's own report, and the heartbeats that the guest is owed.
+    pub(super) fn answer_report(&mut self, report: &PeerReport) {
+        let mut frames = self.heartbeat_frames(report.lacks_heartbeat, report.state.echo.is_none());
+        let mut answer = Vec::new();
+        self.bulletin.template.write_answer(&self.shared.config, &report.state, &mut answer);
+        if !answer.is_empty() {
+            // A guest that knows of the stock from the start needs no report to ask for it, when all have been pushed to.
+            if report.state.echo.is_none() && self.shared.stockroom.is_offered() {
+                Draw::Offer.write(&mut answer);
+            }
+            answer.extend(self.row.habits.seal.trailer(&answer));
         }
+        frames.push(answer);
+        self.answer(&frames);
+    }
+
+    /// Whether it has just been pushed to, and has not often been excused already.
+    fn is_excused_by_push(&mut self) -> bool {
+        self.row.progress.count_miss();
+        self.was_just_pushed() && self.row.progress.misses <= EXCUSES
+    }
+
+    fn was_just_pushed(&self) -> bool {
+        self.row.progress.pushed_us(self.limits.now).is_some_and(|pushed_us| pushed_us < ACTIVATION_US)
     }
 
     /// Answers a report's requests from the stocks, if it can answer them all. It starts from each stock's end, since
     /// pushes have the first leaves.
     fn serve(&mut self, report: &PeerReport) -> Option<()> {
-        let asked = |request| self.bulletin.stocks.iter().find_map(|stock| Some((stock, stock.asked_by(request)?)));
+        let stocks = &self.bulletin.news.stocks;
+        let asked = |request| stocks.iter().find_map(|(.., stock)| Some((stock, stock.asked_by(request)?)));
         let asked: Vec<_> = report.requests.iter().map(asked).collect::<Option<_>>()?;
         let bytes: usize = asked.iter().map(|(stock, symbols)| stock.bytes_of(*symbols)).sum();
         let is_small = bytes <= SERVED_BYTES && airtime_us(bytes, report.state.rate_bps) <= BURST_US;
         let leaves = asked.iter().map(|(_, symbols)| *symbols).fold(LEAST_SERVED_LEAVES, u32::max);
-        let served = self.row.served.checked_add(leaves.try_into().ok()?);
-        let served = served.filter(|_| is_small && self.has_rate_for(bytes))?;
-        let end = Stock::LEAVES - u32::from(self.row.served);
+        let served = self.row.progress.served.checked_add(leaves.try_into().ok()?);
+        let served = served.filter(|_| is_small)?;
+        if !self.has_rate_for(bytes, report.traffic) {
+            // The guest asks again. A link would only move a crowd's wait to the node's thread.
+            return self.bulletin.is_crowded.then_some(());
+        }
+        let end = Stock::LEAVES - u32::from(self.row.progress.served);
         let frames = asked.iter().map(|(stock, symbols)| push::symbol_frames(stock, end - symbols..end, self.mtu()));
         let frames: Vec<_> = frames.collect::<Option<_>>()?;
         frames.iter().flatten().for_each(|frame| self.outbox.add(self.target, frame));
-        (self.row.served, self.row.seat) = (served, Seat::Idle);
+        (self.row.progress.served, self.row.seat) = (served, Seat::Idle);
         Some(())
     }
 
     /// `None` if the pool is full, and the row must wait for its turn.
-    fn ask_for_link(&mut self, traffic: Traffic) -> Option<Guest> {
+    pub(super) fn ask_for_link(&mut self, traffic: Traffic) -> Option<Guest> {
         let is_full = self.shared.links.load(Ordering::Relaxed) >= self.shared.most_links.load(Ordering::Relaxed);
         match self.row.seat {
             Seat::Waiting(earlier) if earlier >= traffic => None,
@@ -365,12 +365,20 @@ impl Visit<'_> {
         }
     }
 
-    fn has_rate_for(&self, bytes: usize) -> bool {
-        let owed_us = self.free_at.since(self.limits.now);
-        owed_us + airtime_us(self.outbox.wire_bytes + bytes, self.shared.config.rate_bps) <= BURST_US
+    /// Whether so many bytes may go at once. Nothing routine passes a revocation that is due.
+    pub(super) fn has_rate_for(&self, bytes: usize, traffic: Traffic) -> bool {
+        let (rate_bps, owed_us) = (self.shared.config.rate_bps, self.backlog.free_at.since(self.limits.now));
+        let queued_us = owed_us + airtime_us(self.outbox.wire_bytes, rate_bps);
+        (traffic == Traffic::Urgent || !self.backlog.is_urgent)
+            && queued_us + airtime_us(bytes, rate_bps) <= BURST_US
+            && (queued_us <= CROWDED_BURST_US || !self.bulletin.is_crowded)
     }
 
-    fn mtu(&self) -> usize {
+    pub(super) fn picks(&self) -> &Picks {
+        self.picks.said_by(self.row.picks).unwrap_or(&Picks::ALL)
+    }
+
+    pub(super) fn mtu(&self) -> usize {
         self.shared.config.mtu.min(self.row.habits.mtu.into())
     }
 }

@@ -16,7 +16,6 @@ mod peer;
 mod polls;
 mod pool;
 mod port;
-mod pushes;
 mod roll;
 mod search;
 mod spare;

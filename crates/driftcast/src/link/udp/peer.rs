@@ -10,13 +10,13 @@ use super::answers::{Answers, PROBE_GAP_US, SILENT_US};
 use super::flow::Flow;
 use super::keepalive::Keepalive;
 use super::port::Port;
-use super::pushes::Pushes;
 use crate::link::budget::ASK_GAP_US;
 use crate::link::cohorts::Cohort;
 use crate::link::control::{self, Control, Terms};
 use crate::link::cookie::Cookie;
 use crate::link::datagram::{self, Route, Target};
 use crate::link::gateway::Habits;
+use crate::link::pushes::Pushes;
 use crate::link::seal::{self, Seal, Unsealed, Word};
 use crate::link::{Direction, Wiring};
 
@@ -299,8 +299,14 @@ impl Peer {
                 }
                 traffic
             }
+            Some(Control::Wait { pause_us }) if self.role == Role::Configured => {
+                self.pushes.held_until = wiring.now.uptime + pause_us;
+                Traffic::Ordinary
+            }
             Some(
-                Control::Echo(_)
+                Control::Picks
+                | Control::Wait { .. }
+                | Control::Echo(_)
                 | Control::SealedEcho(..)
                 | Control::UsualEcho(..)
                 | Control::Push { .. }

@@ -8,7 +8,7 @@ use driftcast::link::gateway::{Bulletin, MAX_ROWS, Pass, Target};
 use driftcast::link::seal::{Seal, marked_id};
 use driftcast_core::Bytes;
 use driftcast_core::node::{LinkId, Quiet};
-use driftcast_core::wire::{Part, parts};
+use driftcast_core::wire::{Part, PeerState, parts};
 use driftcast_issuer::Change;
 
 use crate::checks::gateway::{Office, SEAL, WIRE, guest};
@@ -239,19 +239,6 @@ fn a_silent_guest_is_sent_a_revocation_three_times_and_then_only_a_few_calls_unt
 }
 
 #[test]
-fn a_row_keeps_nothing_of_a_push_that_is_over() {
-    let mut yard = Yard::new();
-    yard.publish(400, true);
-    let bits = [0, 1].map(|_| {
-        yard.run(170);
-        yard.trucks[1].keep_alive(&mut yard.office);
-        let rows = &yard.office.shared.rows;
-        rows.places.key(guest(1)).and_then(|key| Some(rows.shard_of(key).get(key)?.done.count_ones()))
-    });
-    assert_eq!(bits, [Some(1), Some(0)]);
-}
-
-#[test]
 fn a_truck_that_missed_a_push_gets_it_after_a_call_or_its_next_keepalive() {
     for (is_urgent, deaf_s) in [(true, 20), (false, 100)] {
         let mut yard = Yard::new();
@@ -285,14 +272,42 @@ fn only_a_guests_own_token_for_that_push_stops_the_repeats() {
 }
 
 #[test]
-fn a_truck_that_is_further_behind_is_given_a_link() {
+fn a_truck_that_is_further_behind_gets_one_push_with_every_step() {
     let mut yard = Yard::new();
     yard.trucks[1].is_deaf = true;
-    for _ in 0..2 {
-        yard.publish(400, false);
+    for _ in 0..3 {
+        yard.publish(300, false);
         yard.run(20);
     }
+    (yard.trucks[1].is_deaf, yard.trucks[1].down) = Default::default();
     yard.trucks[1].keep_alive(&mut yard.office);
+    yard.run(5);
+    yard.assert_all_current_without_links();
+    assert_eq!(yard.trucks[1].down.len(), 2, "a reply and a push");
+}
+
+#[test]
+fn a_guest_with_a_link_is_pushed_a_revocation_and_nothing_routine() {
+    let (mut yard, mut probe) = (Yard::new(), Vec::new());
+    PeerState { rate_bps: WIRE.rate_bps, mtu: 1_400, ..PeerState::default() }.write(&mut probe);
+    assert!(matches!(yard.office.take(guest(1), &probe), Some(Pass::ToLink(_))));
+    let is_pushed = [false, true].map(|is_urgent| {
+        yard.publish(400, is_urgent);
+        yard.run(3);
+        yard.trucks[1].station.active("list").is_some_and(|active| active == yard.list)
+    });
+    assert_eq!(is_pushed, [false, true]);
+}
+
+#[test]
+fn a_truck_that_takes_no_push_is_given_a_link() {
+    let mut yard = Yard::new();
+    yard.trucks[1].is_deaf = true;
+    yard.publish(400, true);
+    for _ in 0..4 {
+        yard.run(6);
+        yard.trucks[1].keep_alive(&mut yard.office);
+    }
     assert!(matches!(yard.trucks[1].passes[..], [Pass::Open(_)]));
 }
 

@@ -1,6 +1,7 @@
 //! Each kind of link, on real sockets and terminals.
 
 mod budgets;
+mod catching_up;
 mod cellular;
 mod desks;
 mod editions;

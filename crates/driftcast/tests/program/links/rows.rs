@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use driftcast::link::control::{Control, Terms, split_gaps};
 use driftcast_core::statement::{Head, Kind};
-use driftcast_core::wire::{Part, SEAL_BYTES, parts};
+use driftcast_core::wire::{Part, PeerState, SEAL_BYTES, parts};
 
 use super::earn_cookie;
 use super::rigs::Balancer;
@@ -57,12 +57,11 @@ impl Site {
 
 /// Guests that each ask for a link, and then never answer.
 fn admit_idlers(at: SocketAddr, count: u32) {
-    let terms = Terms { pause_us: 1, is_quiet: false, is_metered: false, digest: [0; 3], heartbeat_after: None };
+    let mut probe = Vec::new();
+    PeerState { rate_bps: 1_000_000, mtu: 1_400, ..PeerState::default() }.write(&mut probe);
     for number in 0..count {
         let socket = UdpSocket::bind((Ipv4Addr::from_bits(0x7F02_0001 + number), 0)).unwrap();
-        for frame in
-            [earn_cookie(&socket, at), Control::Keepalive { id: SEAL.keepalive_id(1).unwrap(), terms }.to_frame()]
-        {
+        for frame in [earn_cookie(&socket, at), SEAL.sealed(&probe)] {
             socket.send_to(&frame, at).unwrap();
         }
     }

@@ -7,6 +7,7 @@ use crate::link::control::Token;
 /// The node asks for nothing for this long while frames of a push are missing, since they were all sent together.
 const PATIENCE_US: u64 = 200_000;
 
+/// What a truck keeps of one gateway's pushes.
 #[derive(Default)]
 pub struct Pushes {
     /// The last push, with a bit for each of its frames that has come.

@@ -1,0 +1,50 @@
+//! *Picks*: the classes that a truck takes, if it relays no others, and when it tells a gateway of them. It has no I/O.
+
+use std::sync::Arc;
+
+use driftcast_core::ClassId;
+
+use super::control::Control;
+
+/// A class is named by the start of its id. A truck pays for another class with the same start as for its own.
+type Tag = [u8; 2];
+
+/// A truck that takes more classes than this is served as if it took all.
+const MAX_TAGS: usize = 32;
+
+/// The default has every class.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Picks(Option<Arc<[Tag]>>);
+
+impl Picks {
+    /// Every class.
+    pub const ALL: Self = Self(None);
+
+    /// Those that have only these classes, if they are not too many.
+    pub fn of(classes: impl IntoIterator<Item = ClassId>) -> Self {
+        let tags = Vec::from_iter(classes.into_iter().map(|ClassId([a, b, ..])| [a, b]));
+        Self::read(tags.as_flattened())
+    }
+
+    /// Reads what follows the first byte of [`Control::Picks`]. Whatever is malformed
+    /// has every class.
+    pub fn read(bytes: &[u8]) -> Self {
+        let (tags, rest) = bytes.as_chunks();
+        Self((rest.is_empty() && (1..=MAX_TAGS).contains(&tags.len())).then(|| tags.into()))
+    }
+
+    /// The frame that tells a gateway of them. A truck that wants every class needs none.
+    pub fn to_frame(&self) -> Option<Vec<u8>> {
+        Some([&Control::Picks.to_frame(), self.0.as_deref()?.as_flattened()].concat())
+    }
+
+    /// Whether the truck wants this class.
+    pub fn has(&self, ClassId([a, b, ..]): ClassId) -> bool {
+        self.0.as_ref().is_none_or(|tags| tags.contains(&[a, b]))
+    }
+
+    /// Whether it wants a heartbeat that speaks for these delegated classes. The issuer's speaks for none.
+    pub fn wants_heartbeat_of(&self, classes: &[ClassId]) -> bool {
+        classes.is_empty() || classes.iter().any(|class| self.has(*class))
+    }
+}
