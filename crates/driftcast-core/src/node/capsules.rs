@@ -194,6 +194,17 @@ impl<'a> Base<'a> {
         bases
     }
 
+    pub fn knows_some(&self) -> bool {
+        !self.known.is_empty()
+    }
+
+    /// The capsule that `shards` give. Nothing in it has been checked.
+    pub fn solve(&self, shards: &[Shard<'_>]) -> Option<Capsule> {
+        // A release's own capsule leaves its tail out.
+        let sure_bytes = self.known.len().saturating_sub(self.release.map_or(0, |release| release.tail.len()));
+        Solver::new(&self.known[..sure_bytes], shards).map(Solver::capsule)
+    }
+
     /// The capsule that `shards` give, and its statement, if that has a right stamp. Nothing else has been checked.
     pub fn open(&self, catalog: &Catalog, shards: &[Shard<'_>]) -> Option<(Statement, Solver)> {
         let capsule = Solver::new(self.known, shards)?;

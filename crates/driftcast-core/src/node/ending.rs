@@ -14,6 +14,8 @@ pub struct Ending {
     hasher: Sha256,
     /// The last of them.
     pub bytes: Bytes,
+    /// All of them, for as long as the payload is a [carrier](super::riders::carriers).
+    pub whole: Option<Bytes>,
     /// How far from the end each step in those starts, nearest first.
     pub step_starts: Vec<usize>,
     /// The length of the last step, however long that is.
@@ -50,7 +52,14 @@ impl Ending {
         step_starts.retain(|start| *start <= MAX_ENDING_BYTES);
         step_starts.shrink_to_fit();
         let bytes = memo::share(Bytes::copy_from_slice(last(MAX_ENDING_BYTES)));
-        Self { len: all.len() as u64, hasher: Sha256::new_with_prefix(all), bytes, step_starts, last_step_bytes }
+        Self {
+            len: all.len() as u64,
+            hasher: Sha256::new_with_prefix(all),
+            bytes,
+            whole: Some(Bytes::copy_from_slice(all)),
+            step_starts,
+            last_step_bytes,
+        }
     }
 
     /// Whether the bytes that were read, followed by `rest`, have the payload's signed digest. It hashes only `rest`.

@@ -11,8 +11,10 @@ use super::chains::Chains;
 use super::holding::{Holdings, tagged};
 use super::link::{Link, Traffic};
 use super::receive;
+use super::riders::{Riders, Use};
 use super::state::State;
 use crate::Now;
+use crate::capsule::Rider;
 use crate::statement::{Head, Kind};
 use crate::wire::{self, MAX_PARTS, Part};
 
@@ -34,11 +36,51 @@ pub struct Listener {
     /// The epoch of the last head, if that was a root's. Its pieces follow it.
     root_epoch: Option<u32>,
     chains: Chains,
+    riders: Riders,
 }
 
 impl Listener {
-    /// [`receive::take_in`] for a frame, and then for each earlier part that it has made checkable.
+    /// Takes in one frame, which may have a rider.
     pub fn take_in(&mut self, state: &mut State, link: &mut Link, now: Now, frame: &[u8]) -> Traffic {
+        let Some((rider, carrier)) = Rider::take(frame) else { return self.take_plain(state, link, now, frame) };
+        let found = Use::of(&rider, carrier, &state.catalog, &state.payloads.holdings);
+        let can_check = match found {
+            Use::Shard(shard) => return self.take_plain(state, link, now, &shard),
+            Use::Nothing => {
+                state.agenda.counters.refused.unwanted_symbols += 1;
+                return Traffic::Ordinary;
+            }
+            Use::Symbols => true,
+            Use::Unknown => false,
+        };
+        // Only a symbol that is new shows a capsule to be right, so whoever would prove a false one must bring the payload.
+        let accepted = state.agenda.counters.symbols_accepted;
+        let has_gained = |state: &State| state.agenda.counters.symbols_accepted > accepted;
+        if let Some(symbols) = self.riders.carrier(&rider, carrier) {
+            let traffic = self.take_plain(state, link, now, &symbols);
+            if has_gained(state) || !can_check {
+                return traffic;
+            }
+        } else {
+            self.riders.hold(rider, carrier);
+        }
+        let guesses =
+            can_check.then(|| self.riders.guesses(&rider, &self.chains, &state.catalog, &state.payloads.holdings));
+        for capsule in guesses.into_iter().flatten() {
+            let traffic = self.take_plain(state, link, now, &rider.carrier(carrier, &capsule));
+            if has_gained(state) {
+                let early = self.riders.prove(capsule);
+                return early
+                    .iter()
+                    .map(|symbols| self.take_plain(state, link, now, symbols))
+                    .fold(traffic, Traffic::max);
+            }
+        }
+        Traffic::Ordinary
+    }
+
+    /// [`receive::take_in`] for a frame, and then for each earlier part that it has made checkable.
+    fn take_plain(&mut self, state: &mut State, link: &mut Link, now: Now, frame: &[u8]) -> Traffic {
         self.hold_early_root(frame, state.catalog.trust.epoch());
         let mut traffic = receive::take_in(state, link, &mut self.chains, now, frame);
         // One root for each frame, since signature checks are rationed.

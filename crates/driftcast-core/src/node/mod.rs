@@ -43,6 +43,7 @@ mod prefix;
 mod receipts;
 mod receive;
 mod relay;
+mod riders;
 mod spill;
 mod state;
 mod status;
@@ -120,7 +121,10 @@ impl Node {
             LinkId(self.links.len() as u32 - 1)
         });
         self.state.mints.commons.wires += usize::from(config.kind == LinkKind::Wire);
-        self.listeners.extend((config.kind == LinkKind::ReceiveOnly).then(|| (id, Listener::default())));
+        if config.kind == LinkKind::ReceiveOnly {
+            self.listeners.insert(id, Listener::default());
+            self.state.listen();
+        }
         let link = self.links[id.0 as usize].insert(Link::new(id, config, self.state.rng.u64(..), now.uptime));
         link.on_change(self.state.for_links(), now.uptime, &News::default());
         link.fountain_shape().into_iter().for_each(|shape| self.state.note_beam(now.uptime, shape));

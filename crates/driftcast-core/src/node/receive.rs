@@ -43,7 +43,9 @@ fn take_parts(state: &mut State, link: &mut Link, chains: &mut Chains, clocks: N
                 let is_of_use = link.kind() != LinkKind::Shared
                     || adds_steps(&state.catalog, &state.payloads.holdings, shard.shape);
                 if let Some(chains) = first_shard.take().filter(|_| is_of_use) {
-                    take_shards(state, link, clocks, &chains.add(shard));
+                    // Only on a beam may a rider lead back to a shard that is a whole capsule.
+                    let stands_alone = shard.shape.symbols(0) == 1 && link.kind() != LinkKind::ReceiveOnly;
+                    take_shards(state, link, clocks, &if stands_alone { vec![shard] } else { chains.add(shard) });
                 }
             }
             _ => {}

@@ -31,6 +31,7 @@ mod radios;
 mod relaying;
 mod reloads;
 mod reserves;
+mod riders;
 mod rig;
 mod rollouts;
 mod schedule_clocks;

@@ -8,10 +8,12 @@
 //! bytes against that statement's digest. Each shard [names](Shard::follows) those sent just before it, which lets a
 //! listener tell them from junk.
 
+mod rider;
 mod solver;
 #[cfg(test)]
 mod tests;
 
+pub use self::rider::Rider;
 pub use self::solver::Solver;
 use self::solver::times;
 use crate::algebra::Symbol;
@@ -81,6 +83,15 @@ impl Shape {
     pub fn symbols(&self, known_bytes: usize) -> usize {
         self.len.saturating_sub(known_bytes).div_ceil(self.symbol_size)
     }
+
+    fn write_shard(&self, out: &mut Vec<u8>, point: u8, follows: &[Name], value: &[u8]) -> Name {
+        let sizes = (follows.len() << LEN_BITS | self.len) as u16;
+        let header = encoding::encode(&(self.class_tag, self.start.to_le_bytes(), sizes.to_le_bytes(), point));
+        let shard = [&header, follows.as_flattened(), value].concat();
+        out.push(PART_KIND);
+        encoding::append_bytes(out, &shard);
+        name_of(&shard)
+    }
 }
 
 /// The end of a payload, and the statement that names the payload.
@@ -112,17 +123,15 @@ impl Capsule {
 
     /// Appends the shard at `point` to a frame, and returns its name. It follows up to three others, latest first.
     pub fn write_shard(&self, out: &mut Vec<u8>, point: u8, follows: &[Name]) -> Name {
-        let Shape { class_tag, start, len, symbol_size } = self.shape;
-        let mut sum = padded(&[], symbol_size);
-        for (symbol, power) in symbols(&self.bytes, symbol_size).iter().zip(powers(point)) {
+        self.shape.write_shard(out, point, follows, &self.value(point))
+    }
+
+    fn value(&self, point: u8) -> Vec<u8> {
+        let mut sum = padded(&[], self.shape.symbol_size);
+        for (symbol, power) in symbols(&self.bytes, self.shape.symbol_size).iter().zip(powers(point)) {
             add_scaled(&mut sum, symbol, power);
         }
-        let sizes = (follows.len() << LEN_BITS | len) as u16;
-        let header = encoding::encode(&(class_tag, start.to_le_bytes(), sizes.to_le_bytes(), point));
-        let shard = [&header, follows.as_flattened(), &sum.as_bytes()[..symbol_size]].concat();
-        out.push(PART_KIND);
-        encoding::append_bytes(out, &shard);
-        name_of(&shard)
+        sum.as_bytes()[..self.shape.symbol_size].to_vec()
     }
 }
 

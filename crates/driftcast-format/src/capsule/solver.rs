@@ -2,7 +2,7 @@
 //!
 //! The statement is in the last symbols. So junk fails its stamp after a small part of the work that the rest would take.
 
-use super::{MAX_STATEMENT_BYTES, MAX_SYMBOLS, Shard, TRAILER_BYTES, padded, powers, symbols};
+use super::{Capsule, MAX_STATEMENT_BYTES, MAX_SYMBOLS, Shape, Shard, TRAILER_BYTES, padded, powers, symbols};
 use crate::algebra::{Octet, Symbol};
 use crate::payload::linear::add_scaled;
 use crate::statement::MAX_ENDING_BYTES;
@@ -13,7 +13,7 @@ pub struct Solver {
     bytes: Vec<u8>,
     payload_bytes: usize,
     tail: Vec<u8>,
-    symbol_size: usize,
+    shape: Shape,
     /// The symbols that were known, last first, each with its factors in the shards.
     known: Vec<(Symbol, Factors)>,
     /// The shards' symbols.
@@ -70,7 +70,7 @@ impl Solver {
         bytes.resize(shape.len, 0);
         let heard = shards.iter().map(|shard| padded(shard.symbol, symbol_size)).collect();
         let (tail, basis) = (Vec::new(), basis(shards)?);
-        let mut solver = Self { bytes, payload_bytes: 0, tail, symbol_size, known, heard, basis, solved: 0 };
+        let mut solver = Self { bytes, payload_bytes: 0, tail, shape, known, heard, basis, solved: 0 };
         solver.solve_last(TRAILER_BYTES);
         let statement_bytes = usize::from(u16::from_le_bytes(*solver.bytes.last_chunk()?));
         let fits = |payload_bytes: &usize| *payload_bytes <= MAX_ENDING_BYTES && statement_bytes <= MAX_STATEMENT_BYTES;
@@ -102,8 +102,14 @@ impl Solver {
         self.bytes
     }
 
+    /// Solves for the rest, and returns the capsule as its sender has it.
+    pub fn capsule(mut self) -> Capsule {
+        self.solve_last(self.bytes.len());
+        Capsule { shape: self.shape, bytes: self.bytes, payload_bytes: self.payload_bytes }
+    }
+
     fn solve_last(&mut self, count: usize) {
-        let size = self.symbol_size;
+        let size = self.shape.symbol_size;
         while self.solved < count.div_ceil(size).min(self.heard.len()) {
             let (mut sum, weights) = (padded(&[], size), self.basis[self.solved]);
             self.heard.iter().zip(weights).for_each(|(symbol, weight)| add_scaled(&mut sum, symbol, weight));

@@ -21,8 +21,9 @@ const MAX_LINEAR_HEIGHT: u8 = 12;
 pub const MIN_LINEAR_SYMBOL_BYTES: u64 = MIN_MTU as u64 - LEAN_FRAME_BYTES;
 /// Larger symbols would pad a small step.
 const MAX_LINEAR_SYMBOL_BYTES: u64 = 400;
-/// A frame's header with two nodes, and with a whole path.
-const LEAN_FRAME_BYTES: u64 = 8 + 2 * NODE_BYTES as u64;
+/// A frame's header with two nodes. The largest linear symbol leaves this much of a short frame.
+pub const LEAN_FRAME_BYTES: u64 = 8 + 2 * NODE_BYTES as u64;
+/// The same with a whole path.
 const WHOLE_FRAME_BYTES: u64 = 8 + MAX_LINEAR_HEIGHT as u64 * NODE_BYTES as u64;
 /// What a symbol costs beside its bytes: a lean frame's header, and a typical link's own.
 const SYMBOL_COST_BYTES: u64 = 64;

@@ -74,6 +74,20 @@ impl Encoder {
     }
 }
 
+/// One leaf of a linear payload that has these `bytes`, without the memory that minting many would take.
+pub fn leaf(spec: &PayloadSpec, bytes: &[u8], leaf: u32) -> Vec<u8> {
+    let Geometry { symbol_size, block_symbols, .. } = spec.geometry();
+    let (mut sum, mut term) = (row(Vec::new(), symbol_size), row(Vec::new(), symbol_size));
+    for (symbol, factor) in bytes.rchunks(symbol_size).rev().zip(coefficients(&spec.digest, leaf, block_symbols)) {
+        // Only the first symbol is short, and it has zeros in front.
+        let mut padded = term.into_bytes();
+        padded[symbol_size - symbol.len()..symbol_size].copy_from_slice(symbol);
+        term = Symbol::new(padded);
+        add_scaled(&mut sum, &term, factor);
+    }
+    sum.as_bytes()[..symbol_size].to_vec()
+}
+
 /// Verified leaves of one payload, whose last bytes are the first of those that a listener lacks.
 #[derive(Clone, Debug)]
 pub struct Equations<'a> {

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 #[doc(hidden)]
 pub use codec::solve;
 pub use codec::{Coder, Subtree};
-pub use geometry::{Geometry, MIN_LINEAR_SYMBOL_BYTES, SUBTREE_HEIGHT, SUBTREE_LEAVES};
+pub use geometry::{Geometry, LEAN_FRAME_BYTES, MIN_LINEAR_SYMBOL_BYTES, SUBTREE_HEIGHT, SUBTREE_LEAVES};
 pub use merkle_cap::MerkleCap;
 pub use plans::trim_plans;
 pub use tree::{Branch, NODE_BYTES, Node, Nodes, ProofError, Span, Tree};

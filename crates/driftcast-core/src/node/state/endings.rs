@@ -1,18 +1,40 @@
 //! Reads the endings of payloads, and checks against them the bytes that capsules claim.
 
+use std::collections::BTreeSet;
+
 use super::State;
 use crate::capsule::Solver;
+use crate::memo;
 use crate::node::catalog::Class;
 use crate::node::ending::{Ending, Reading};
 use crate::node::holding::{Holding, PayloadState};
 use crate::node::job::Task;
 use crate::node::partial::Stage;
 use crate::node::prefix::Piece;
+use crate::node::riders;
 use crate::payload::{MAX_LINEAR_BYTES, PayloadId};
 
 impl State {
+    /// Notes that the node hears a beam, whose riders it can use only with their carriers in memory.
+    pub fn listen(&mut self) {
+        self.is_listener = true;
+        self.read_endings();
+    }
+
+    fn carriers(&self) -> BTreeSet<PayloadId> {
+        if self.is_listener { riders::carriers(&self.catalog, &self.payloads.holdings) } else { BTreeSet::new() }
+    }
+
     /// Orders the ending of each release's newest payload, if that is whole and a capsule could have part of it.
     pub(super) fn read_endings(&mut self) {
+        let carriers = self.carriers();
+        for (id, holding) in self.payloads.holdings.iter_mut().filter(|_| self.is_listener) {
+            match &mut holding.ending {
+                Reading::Done(ending) if !carriers.contains(id) => ending.whole = None,
+                Reading::Done(ending) if ending.whole.is_none() => holding.ending = Reading::NotBegun,
+                _ => {}
+            }
+        }
         for release in self.catalog.classes.values().flat_map(Class::known_releases) {
             let Some((spec, step_bytes)) = release.capsule_payload() else { continue };
             if let Some(holding) = self.payloads.holdings.get_mut(&spec.id).filter(|it| it.partial().is_none())
@@ -26,7 +48,10 @@ impl State {
     }
 
     /// A read that failed is ordered again by the next plan, or for the next claim.
-    pub(super) fn ending_read(&mut self, id: PayloadId, len: u64, ending: Option<Box<Ending>>) {
+    pub(super) fn ending_read(&mut self, id: PayloadId, len: u64, mut ending: Option<Box<Ending>>) {
+        if let Some(ending) = &mut ending {
+            ending.whole = ending.whole.take().filter(|_| self.carriers().contains(&id)).map(memo::share);
+        }
         let is_for_it = |holding: &&mut Holding| holding.partial().is_none() == (len == holding.spec.len);
         let Some(holding) = self.payloads.holdings.get_mut(&id).filter(is_for_it) else { return };
         // A damaged file is left to the jobs that check payloads. Its bytes must not be sent.

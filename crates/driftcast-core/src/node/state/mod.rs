@@ -48,6 +48,8 @@ const SCRUB_US: u64 = 1800 * 1_000_000;
 pub struct State {
     pub config: Profile,
     pub is_on_battery: bool,
+    /// Whether it has had a link that only receives.
+    is_listener: bool,
     clock: Clock,
     admission: Admission,
     pub catalog: Catalog,
@@ -133,6 +135,7 @@ impl State {
             spring: Spring::new(seed),
             config,
             is_on_battery: false,
+            is_listener: false,
             clock,
             admission,
             catalog,

@@ -41,6 +41,15 @@ impl Signer {
     }
 
     pub fn with_key(key: SigningKey, mtu: usize, stamp_bits: u8) -> Self {
+        Self::of(key, mtu, stamp_bits, Program::default())
+    }
+
+    /// For a fleet that has only this program.
+    pub fn newest(mtu: usize, stamp_bits: u8) -> Self {
+        Self::of(SigningKey::from_bytes(&[7; 32]), mtu, stamp_bits, Program::NEWEST)
+    }
+
+    fn of(key: SigningKey, mtu: usize, stamp_bits: u8, oldest_program: Program) -> Self {
         let time = Timestamp::from_unix_ms(START_MS - 100_000);
         let public = PublicKey::from(&key);
         let mut draft = RootDraft::new(RootBody {
@@ -51,7 +60,7 @@ impl Signer {
             release_keys: vec![ReleaseKey::new(public, vec![])],
             heartbeat_key: public,
             stamp_bits,
-            oldest_program: Default::default(),
+            oldest_program,
         });
         draft.endorse(None, &key).unwrap();
         let trust = Trust::genesis(stamped(Unstamped::root(&draft, None, &key, mtu).unwrap(), stamp_bits)).unwrap();

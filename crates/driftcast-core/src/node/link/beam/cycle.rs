@@ -45,6 +45,8 @@ pub enum Part {
 pub struct Rhythm {
     geometry: Geometry,
     pub mtu: usize,
+    /// See [`Audience::spare_bytes`].
+    spare_bytes: usize,
     /// The height at which the symbols' proofs end. At the root's there are no anchors.
     top: u8,
     frame_leaves: u32,
@@ -59,6 +61,8 @@ pub struct Audience {
     pub share: f64,
     /// Whether some of them need about all of that share to be done within the promised time.
     pub is_tight: bool,
+    /// What each frame of symbols must leave free. Such a frame has nothing else.
+    pub spare_bytes: usize,
     /// The length of each frame of the statement that listeners need first.
     pub statement_frames: Vec<usize>,
 }
@@ -103,7 +107,8 @@ impl Rhythm {
                 let cycle_frames = (most_frames / parts).ceil();
                 let cycles_per_statement = (gap_frames / cycle_frames).round() as u32;
                 let cycle_leaves = (cycle_frames as u32 * frame_leaves).min(SUBTREE_LEAVES);
-                Self { geometry, mtu: config.mtu, top, frame_leaves, cycle_leaves, cycles_per_statement }
+                let (mtu, spare_bytes) = (config.mtu, audience.spare_bytes);
+                Self { geometry, mtu, spare_bytes, top, frame_leaves, cycle_leaves, cycles_per_statement }
             })
         });
         let costed = shapes.filter_map(|shape| Some((shape, shape.cost(config, audience, gap_frames)?)));
@@ -119,7 +124,7 @@ impl Rhythm {
         while next < end {
             let spans =
                 (1..=self.frame_leaves.min(end - next)).rev().map(|count| Span::leaves(next..next + count, self.top));
-            let span = spans.into_iter().find(|span| self.size(Part::Symbols(*span)) <= self.mtu)?;
+            let span = spans.into_iter().find(|span| self.size(Part::Symbols(*span)) + self.spare_bytes <= self.mtu)?;
             next += span.count;
             parts.push(Part::Symbols(span));
         }
@@ -140,7 +145,8 @@ impl Rhythm {
     /// Whether `part` may join a frame that has `len` bytes. Symbols never join a statement, which is repeated for
     /// listeners who need little and would wait for the longer frame.
     pub fn joins(&self, part: Part, len: usize, has_statement: bool) -> bool {
-        len + self.size(part) <= self.mtu && !(has_statement && matches!(part, Part::Symbols(_)))
+        len + self.size(part) <= self.mtu
+            && !((has_statement || self.spare_bytes > 0) && matches!(part, Part::Symbols(_)))
     }
 
     fn size(&self, part: Part) -> usize {

@@ -20,6 +20,10 @@ pub struct Item {
     pub payload: Option<PayloadSpec>,
     /// If this is set, its shards go out in place of the statement.
     pub capsule: Option<Offer>,
+    /// Whether those shards also [ride](super::rides) on other items' symbols.
+    pub rides: bool,
+    /// What each frame of symbols leaves free for a rider. It is zero unless the item carries them.
+    pub spare_bytes: usize,
     /// The size of the need for which the payload is cut into cycles.
     pub need_bytes: u64,
     /// Whether some listeners need about all of its share to be done within the promised time.
@@ -39,8 +43,21 @@ impl Item {
     /// A statement alone, which has no share yet.
     pub fn of(statement: &Statement, traffic: Traffic) -> Self {
         let (before, payload, capsule, need_bytes, is_tight, is_fast, until_bytes, share) = Default::default();
-        let statement = statement.clone();
-        Self { statement, before, payload, capsule, need_bytes, is_tight, is_fast, until_bytes, traffic, share }
+        let (statement, rides, spare_bytes) = (statement.clone(), false, 0);
+        Self {
+            statement,
+            before,
+            payload,
+            capsule,
+            rides,
+            spare_bytes,
+            need_bytes,
+            is_tight,
+            is_fast,
+            until_bytes,
+            traffic,
+            share,
+        }
     }
 
     /// Statements that go out in turn. `None` if there are none.

@@ -14,6 +14,7 @@ mod lane;
 mod plain;
 mod ranking;
 mod reservations;
+mod rides;
 mod rotation;
 mod schedule;
 mod shards;
@@ -33,6 +34,7 @@ pub use self::fountain::{FountainShape, LONGEST_GAP_US, OnAir};
 use self::item::Item;
 use self::lane::{Lane, Site};
 use self::reservations::Reservation;
+use self::rides::Calm;
 use self::turns::{Bid, Turns};
 use super::fair::Flow;
 use super::{Allowance, Effects, LinkConfig, LinkId, Listeners, Traffic, View};
@@ -75,6 +77,7 @@ pub struct Carousel {
     site: Site,
     programmes: Vec<Programme>,
     turns: Turns,
+    calm: Calm,
     is_stale: bool,
     is_new: bool,
     allowance: Allowance,
@@ -87,6 +90,7 @@ impl Carousel {
             site: Site { link, config, rng: Rng::with_seed(seed) },
             programmes: Vec::new(),
             turns: Turns::default(),
+            calm: Calm::default(),
             is_stale: true,
             is_new: true,
             allowance: Allowance::UNLIMITED,
@@ -152,8 +156,15 @@ impl Carousel {
         let begun = due.iter().filter(|bid| self.programmes[bid.place].lane.goes_next());
         let begun = begun.max_by_key(|bid| self.programmes[bid.place].item.precedence());
         let Some(bid) = begun.or_else(|| self.turns.next(&due)) else { return allowed };
+        *out = self.programmes[bid.place].lane.next_frame(view, effects).unwrap_or_default();
+        let is_carrier = self.programmes[bid.place].item.spare_bytes > 0;
+        if let Some(Programme { lane: Lane::Shards(shards), .. }) = self.programmes.iter_mut().find(|it| it.item.rides)
+            && self.calm.allows(&shards.offer, now)
+            && is_carrier
+        {
+            shards.ride(out, config.mtu, effects.counters);
+        }
         let Programme { item, lane, flow, rests_until, sent_bytes, reservation, .. } = &mut self.programmes[bid.place];
-        *out = lane.next_frame(view, effects).unwrap_or_default();
         if item.payload.is_none() && matches!(lane, Lane::Plain(_)) && !bid.is_in_cycle {
             *rests_until = now + STATEMENT_US / (item.before.len() as u64 + 1);
         }

@@ -6,7 +6,7 @@ use super::item::Item;
 use super::shards::Offer;
 use super::unit::{Need, Waiting};
 use super::urgency::Urgency;
-use super::{shares, takeover};
+use super::{rides, shares, takeover};
 use crate::node::link::{LinkConfig, View};
 
 /// A need whose minimum share is this much of its item's share has no airtime to spare. The item is then cut for it, up
@@ -54,6 +54,7 @@ pub fn schedule(view: View<'_>, config: &LinkConfig, terms: Terms<'_>) -> Vec<It
             item.need_bytes = item.need_bytes.max(need.bytes.min(TIGHT_BYTES));
         }
     }
+    rides::arrange(&mut items, view, config);
     items.extend(heartbeats);
     items
 }

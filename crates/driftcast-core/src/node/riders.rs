@@ -1,0 +1,132 @@
+//! Takes apart the frames in which a shard [rides](Rider) on symbols.
+//!
+//! A listener that has the symbols' payload keeps it in memory, and mints what it must take out. One that wants the symbols
+//! solves the capsule from the shards that the rider leads back to. It need not be able to use or check that capsule, since
+//! the symbols' own proof shows whether it was right. The frames that came before it had enough shards wait in memory.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use super::capsules::{Base, adds_steps};
+use super::catalog::Catalog;
+use super::chains::Chains;
+use super::holding::{Holdings, held_in, tagged};
+use crate::capsule::{Capsule, Rider};
+use crate::payload::{CODEC_LINEAR, MAX_LINEAR_BYTES, PayloadId, PayloadSpec, linear};
+use crate::statement::{Program, Release};
+use crate::wire::{self, Part};
+
+/// A listener keeps this much of payloads in memory. That is several times what a slow beam's minimum shares are for.
+const MAX_CARRIER_BYTES: u64 = 1 << 20;
+/// With junk at 50 times the traffic, this spans a minute of a slow beam, in which a capsule has been solved.
+const MAX_EARLY_BYTES: usize = 2 << 20;
+/// About what a frame's place in the queue takes.
+const ENTRY_BYTES: usize = 64;
+
+/// Whether the fleet's oldest program reads riders.
+pub fn are_read(catalog: &Catalog) -> bool {
+    catalog.trust.root().oldest_program >= Program::V0_3
+}
+
+/// The payload of a release on whose symbols shards may ride.
+pub fn carrier_of(release: &Release) -> Option<&PayloadSpec> {
+    release.payloads().next().filter(|spec| spec.codec == CODEC_LINEAR)
+}
+
+/// The payloads that a listener keeps in memory, shortest first.
+pub fn carriers(catalog: &Catalog, holdings: &Holdings) -> BTreeSet<PayloadId> {
+    let newest = catalog.classes.values().filter(|_| are_read(catalog)).filter_map(|class| class.newest.as_ref());
+    let mut whole = Vec::from_iter(newest.filter_map(carrier_of).filter(|spec| held_in(holdings)(spec)));
+    whole.sort_by_key(|spec| spec.len);
+    let mut room_bytes = Some(MAX_CARRIER_BYTES);
+    let has_room = |spec: &&PayloadSpec| {
+        room_bytes = room_bytes.and_then(|bytes| bytes.checked_sub(spec.len));
+        room_bytes.is_some()
+    };
+    whole.into_iter().take_while(has_room).map(|spec| spec.id).collect()
+}
+
+/// How many of a frame's last symbols a shard of `shard_bytes` rides on. `None` if minting them would cost a listener more
+/// than one symbol of the longest payload does, which is all that junk may cost.
+pub fn symbols_under(spec: &PayloadSpec, shard_bytes: usize) -> Option<u32> {
+    let count = (shard_bytes as u64).div_ceil(spec.symbol_size.into());
+    (count * spec.len <= MAX_LINEAR_BYTES).then_some(count as u32)
+}
+
+/// What a frame with a rider is to a listener.
+pub enum Use {
+    /// It has the symbols, and this is the frame of the shard.
+    Shard(Vec<u8>),
+    /// It wants the symbols, and can check them.
+    Symbols,
+    /// It may want the symbols, once it has their release or their anchor.
+    Unknown,
+    Nothing,
+}
+
+impl Use {
+    pub fn of(rider: &Rider, carrier: &[u8], catalog: &Catalog, holdings: &Holdings) -> Self {
+        let Some(Part::Branch { tag, branch }) = wire::parts(carrier).next() else { return Self::Nothing };
+        let (shard_bytes, leaves) = (rider.shape.symbol_size(), branch.span.at(0));
+        if !branch.has_symbols || branch.content.len() < shard_bytes {
+            return Self::Nothing;
+        }
+        let known = || holdings.range(tagged(&tag)).map(|(_, holding)| holding);
+        if known().filter_map(|holding| holding.partial()).any(|partial| !partial.tree.is_unanchored(&branch)) {
+            return Self::Symbols;
+        } else if known().all(|holding| holding.partial().is_some()) {
+            return Self::Unknown;
+        }
+        let kept = known().find_map(|holding| Some((&holding.spec, holding.ending.done()?.whole.as_ref()?)));
+        let shard = kept.filter(|_| adds_steps(catalog, holdings, rider.shape)).and_then(|(spec, bytes)| {
+            let first = leaves.end.checked_sub(symbols_under(spec, shard_bytes)?)?;
+            let symbols = Vec::from_iter((first..leaves.end).map(|leaf| linear::leaf(spec, bytes, leaf)));
+            Some(rider.shard(carrier, &symbols.concat()))
+        });
+        shard.map_or(Self::Nothing, Self::Shard)
+    }
+}
+
+/// What a listener needs in order to take riders off the symbols that it wants.
+#[derive(Default)]
+pub struct Riders {
+    /// The last capsule that gave a new symbol with a right proof.
+    proved: Option<Capsule>,
+    /// The frames that came before their capsule was known, oldest first.
+    early: VecDeque<(Rider, Box<[u8]>)>,
+    early_bytes: usize,
+}
+
+impl Riders {
+    /// The symbols, if the rider has the shape of the proved capsule.
+    pub fn carrier(&self, rider: &Rider, carrier: &[u8]) -> Option<Vec<u8>> {
+        self.proved.as_ref().filter(|it| it.shape() == rider.shape).map(|capsule| rider.carrier(carrier, capsule))
+    }
+
+    /// The other capsules that the rider may be of.
+    pub fn guesses(&self, rider: &Rider, chains: &Chains, catalog: &Catalog, holdings: &Holdings) -> Vec<Capsule> {
+        let shards = chains.before(rider.shape, rider.follows);
+        let mut bases = Base::all(catalog, holdings, rider.shape, shards.len());
+        // A release may only seem to lie within the capsule, since shards give few bits of its class and its place.
+        bases.extend(bases.iter().all(Base::knows_some).then(Base::default));
+        bases.iter().filter_map(|base| base.solve(&shards)).filter(|it| Some(it) != self.proved.as_ref()).collect()
+    }
+
+    /// Notes that a capsule has given a new symbol, and returns the symbols that have waited for it.
+    pub fn prove(&mut self, capsule: Capsule) -> Vec<Vec<u8>> {
+        let early = std::mem::take(&mut self.early).into_iter().filter(|(rider, _)| rider.shape == capsule.shape());
+        let carriers = early.map(|(rider, carrier)| rider.carrier(&carrier, &capsule)).collect();
+        (self.proved, self.early_bytes) = (Some(capsule), 0);
+        carriers
+    }
+
+    /// Junk can push a frame out only by its volume.
+    pub fn hold(&mut self, rider: Rider, carrier: &[u8]) {
+        self.early.push_back((rider, carrier.into()));
+        self.early_bytes += carrier.len() + ENTRY_BYTES;
+        while self.early_bytes > MAX_EARLY_BYTES
+            && let Some((_, oldest)) = self.early.pop_front()
+        {
+            self.early_bytes -= oldest.len() + ENTRY_BYTES;
+        }
+    }
+}
