@@ -27,15 +27,16 @@ pub fn are_read(catalog: &Catalog) -> bool {
     catalog.trust.root().oldest_program >= Program::V0_3
 }
 
-/// The payload of a release on whose symbols shards may ride.
-pub fn carrier_of(release: &Release) -> Option<&PayloadSpec> {
-    release.payloads().next().filter(|spec| spec.codec == CODEC_LINEAR)
+/// The payloads of a release on whose symbols shards may ride: the newest, and a checkpoint that is not part of that.
+pub fn carriers_of(release: &Release) -> impl Iterator<Item = &PayloadSpec> {
+    let checkpoint = (!release.opens_with_checkpoint).then_some(&release.checkpoint.payload);
+    release.segments.last().into_iter().chain(checkpoint).filter(|spec| spec.codec == CODEC_LINEAR)
 }
 
 /// The payloads that a listener keeps in memory, shortest first.
 pub fn carriers(catalog: &Catalog, holdings: &Holdings) -> BTreeSet<PayloadId> {
     let newest = catalog.classes.values().filter(|_| are_read(catalog)).filter_map(|class| class.newest.as_ref());
-    let mut whole = Vec::from_iter(newest.filter_map(carrier_of).filter(|spec| held_in(holdings)(spec)));
+    let mut whole = Vec::from_iter(newest.flat_map(carriers_of).filter(|spec| held_in(holdings)(spec)));
     whole.sort_by_key(|spec| spec.len);
     let mut room_bytes = Some(MAX_CARRIER_BYTES);
     let has_room = |spec: &&PayloadSpec| {

@@ -26,6 +26,7 @@ impl State {
     }
 
     /// Orders the ending of each release's newest payload, if that is whole and a capsule could have part of it.
+    /// A listener also reads its carriers.
     pub(super) fn read_endings(&mut self) {
         let carriers = self.carriers();
         for (id, holding) in self.payloads.holdings.iter_mut().filter(|_| self.is_listener) {
@@ -35,8 +36,9 @@ impl State {
                 _ => {}
             }
         }
-        for release in self.catalog.classes.values().flat_map(Class::known_releases) {
-            let Some((spec, step_bytes)) = release.capsule_payload() else { continue };
+        let releases = || self.catalog.classes.values().flat_map(Class::known_releases);
+        let checkpoints = releases().map(|it| (&it.checkpoint.payload, 0)).filter(|it| carriers.contains(&it.0.id));
+        for (spec, step_bytes) in releases().filter_map(|release| release.capsule_payload()).chain(checkpoints) {
             if let Some(holding) = self.payloads.holdings.get_mut(&spec.id).filter(|it| it.partial().is_none())
                 && matches!(holding.ending, Reading::NotBegun)
             {

@@ -24,11 +24,13 @@ const CARRIER_MARGIN: f64 = 0.07;
 pub fn arrange(items: &mut [Item], view: View<'_>, config: &LinkConfig) {
     let capsules = items.iter().enumerate().filter_map(|(place, item)| Some((place, item, item.capsule.as_ref()?)));
     let Some((place, item, offer)) = capsules.max_by(|a, b| a.1.share.total_cmp(&b.1.share)) else { return };
-    let (version, class) = (item.statement.head().version, offer.class);
-    // Whoever lacks the revocation also lacks what was published after it.
-    let older = demand::releases(view).filter(|it| it.version < version && it.class.id() != class);
-    let can_carry = |spec: &_| riders::are_read(view.catalog) && offer.fits_on(spec, config.mtu);
-    let carriers = Vec::from_iter(older.filter_map(riders::carrier_of).filter(|spec| can_carry(spec)));
+    // Whoever lacks the revocation also lacks what has been published since.
+    let version = item.statement.head().version;
+    let settled = demand::releases(view).filter(|_| riders::are_read(view.catalog)).flat_map(|release| {
+        let is_settled = move |spec: &_| release.version < version || release.payloads().next() != Some(spec);
+        riders::carriers_of(release).filter(move |spec| is_settled(*spec))
+    });
+    let carriers = Vec::from_iter(settled.filter(|spec| offer.fits_on(spec, config.mtu)));
     let is_carrier = |item: &Item| item.payload.is_some_and(|spec| carriers.contains(&&spec));
     let margin = CARRIER_MARGIN * items.iter().filter(|item| is_carrier(item)).map(|item| item.share).sum::<f64>();
     if margin == 0.0 || offer.airtime_s(config) > LONGEST_SOLVING_S * (item.share - margin) {

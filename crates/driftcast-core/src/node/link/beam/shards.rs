@@ -2,7 +2,6 @@
 
 use fastrand::Rng;
 
-use crate::ClassId;
 use crate::capsule::{self, Capsule, Name, Rider};
 use crate::node::Counters;
 use crate::node::capsules::Makings;
@@ -22,7 +21,6 @@ const SHORT_RIDING_CHAIN: usize = 8;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Offer {
     capsule: Capsule,
-    pub class: ClassId,
     /// How many earlier shards each one names.
     names: usize,
     /// How much of the payload's end is in the statement.
@@ -44,7 +42,7 @@ impl Offer {
         let is_short = shards <= SHORT_CHAIN && (!may_ride || capsule.shape().symbols(0) <= SHORT_RIDING_CHAIN);
         let (capsule, names) = if is_short { (capsule, 1) } else { (coded(2)?.0, 2) };
         let (tail_bytes, largest_step_bytes) = (release.tail.len() as u64, makings.largest_step_bytes() as u64);
-        Some(Self { capsule, class: release.class.id(), names, tail_bytes, largest_step_bytes })
+        Some(Self { capsule, names, tail_bytes, largest_step_bytes })
     }
 
     /// The most that a listener may lack of the end of the release's newest payload.
