@@ -123,13 +123,15 @@ pub fn apply_all(old: Bytes, patches: &[&[u8]], max_len: usize) -> Result<Bytes,
 /// As [`apply_all`], with a choice of tables.
 #[doc(hidden)]
 pub fn apply_all_with(old: Bytes, patches: &[&[u8]], max_len: usize, tables: Tables) -> Result<Bytes, PatchError> {
-    let is_run = |a: &&[u8], b: &&[u8]| (is_wrapped(a) && is_wrapped(b)) || (list::is_step(a) && list::is_step(b));
+    let kinds = [is_wrapped, list::is_step, list::lines::is_tiny_addition];
+    let is_run = |a: &&[u8], b: &&[u8]| kinds.iter().any(|is_of_kind| is_of_kind(a) && is_of_kind(b));
     let mut runs = patches.chunk_by(is_run).peekable();
     let mut bundle = old;
     while let Some(run) = runs.next() {
         let limit = if runs.peek().is_some() { driftcast_base::MAX_BUNDLE_BYTES as usize } else { max_len };
         bundle = Bytes::from(match run {
             [patch, ..] if list::is_step(patch) => list::step::apply(bundle, run, limit)?,
+            [patch, _, ..] if !is_wrapped(patch) => list::lines::apply_additions(&bundle, run, limit)?,
             [patch] if !is_wrapped(patch) => apply_plain(&bundle, patch, limit)?,
             _ => wrap::apply(&bundle, run, limit, tables)?,
         });

@@ -19,6 +19,8 @@ pub enum Effort {
     Expand,
     /// Bytes that a patch's model of literals studies or decodes.
     Literals,
+    /// Bytes of a text file that a patch goes through line by line.
+    Lines,
     /// Bytes whose deflate stream is predicted, to undo it or to redo it.
     Deflate,
     /// Bytes that are compressed with an optimal parser: by zstd or xz at their high levels.

@@ -18,6 +18,8 @@ use crate::Stage;
 const TINY_CHECKPOINT_BYTES: u64 = 4 * 1024;
 /// How many of the last steps the stream's symbol size is fitted to.
 const FITTED_STEPS: usize = 8;
+/// Longer steps than this get the largest symbols, on which any shard can ride.
+const FITTED_MAX_BYTES: u64 = 2000;
 
 #[derive(Clone)]
 pub struct Material {
@@ -192,9 +194,9 @@ impl Material {
     fn symbol_size(&self, stream: &[Step], earlier: Option<&Delivery>, mtu: usize) -> u16 {
         // A stream that opens with the checkpoint goes on from that payload, and its newcomers need full frames.
         let fitted = if self.opens_with_checkpoint() { 0 } else { FITTED_STEPS };
-        // A step that fits the statement needs no symbol, so those who need symbols lack many such steps.
+        // Whoever needs symbols for a step that fits the statement lacks many such steps, and a long one has little padding.
         let steps = stream.iter().rev().take(fitted).map(|step| layout::bytes([step]));
-        let steps = Vec::from_iter(steps.filter(|bytes| *bytes > TAIL_MAX_BYTES));
+        let steps = Vec::from_iter(steps.filter(|bytes| (TAIL_MAX_BYTES + 1..=FITTED_MAX_BYTES).contains(bytes)));
         let last = earlier.and_then(|earlier| earlier.segments.last()).filter(|spec| spec.codec == CODEC_LINEAR);
         Geometry::linear_symbol_size(mtu, &steps, last.map(|spec| spec.symbol_size))
     }

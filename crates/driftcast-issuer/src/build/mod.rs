@@ -266,6 +266,16 @@ impl<'a> Site<'a> {
         self.now.unix_ms() - release.issued.unix_ms()
     }
 
+    /// Whether the log seems to have begun recently, although none of the releases that are kept is old. A busy class has
+    /// had more releases than those since then, so this goes by how fast they have added to it.
+    fn has_young_log(&self, material: &Material) -> bool {
+        let Some(oldest) = self.recent.last() else { return true };
+        let added_bytes = material.layout.position.saturating_sub(oldest.position());
+        let in_time_bytes = added_bytes.saturating_mul(RECENT_MS as u64) / self.age_ms(oldest).max(1) as u64;
+        let was_young = oldest.log_len() == 0 || oldest.recent_bytes > Some(oldest.log_len());
+        was_young && in_time_bytes >= layout::bytes(material.layout.steps())
+    }
+
     fn recent_bytes(&self, material: &Material) -> u64 {
         let steps = material.layout.steps().rev();
         let is_old = |release: &&Release| self.age_ms(release) > RECENT_MS;
@@ -276,7 +286,8 @@ impl<'a> Site<'a> {
         // One byte more says that it is urgent: see `Delivery::has_urgent_checkpoint`.
         let Layout { log_start, checkpoint, .. } = material.layout;
         let is_urgent = self.recent.iter().any(|it| it.tip() == log_start && it.decision() == it.urgent);
-        let whole_bytes = if held < Some(log_start) { checkpoint.compressed_bytes + u64::from(is_urgent) } else { 0 };
+        let is_young = held.map_or_else(|| self.has_young_log(material), |held| held < log_start);
+        let whole_bytes = if is_young { checkpoint.compressed_bytes + u64::from(is_urgent) } else { 0 };
         layout::bytes(steps.take_while(|step| Some(step.end) > held)).max(usual_bytes) + whole_bytes
     }
 }

@@ -11,11 +11,12 @@ use crate::scenario::{DEFAULT_SYNC_US, DeviceId, Scenario};
 const STAMP_US: u64 = 250_000;
 
 /// The nanoseconds that each unit of effort takes. The example `charges` fitted them to the lists in `testdata/histories`:
-/// plain, in gzip and in xz.
-const EFFORTS_NS: [(Effort, u64); 6] = [
+/// plain, in gzip and in xz. That of lines is assumed.
+const EFFORTS_NS: [(Effort, u64); 7] = [
     (Effort::SlowCodec, 14),
     (Effort::Expand, 5),
     (Effort::Literals, 450),
+    (Effort::Lines, 1),
     (Effort::Deflate, 18),
     (Effort::OptimalParse, 150),
     (Effort::QuickParse, 20),

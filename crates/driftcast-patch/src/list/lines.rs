@@ -1,6 +1,8 @@
 //! The patch form for an ordinary text file of sorted ids, one a line. It has a list's records: the numbers of the lines
 //! that go, and the packed ids that come. Their order says where they belong, so no place is sent for them.
 
+use driftcast_base::memo::{Effort, spend};
+
 use super::changes::{self, Batch, Change};
 use super::id::Key;
 use super::{Id, ListError};
@@ -10,6 +12,9 @@ use crate::{FORM_LINES, PatchError};
 const MAX_FILE_BYTES: usize = 6_000_000;
 /// An added id takes this much memory beside its text.
 const ID_OVERHEAD_BYTES: usize = 32;
+/// Patches up to this size are applied so many at a time, which takes under a megabyte.
+const TINY_BYTES: usize = 256;
+const TINY_AT_ONCE: usize = 256;
 
 fn lines(text: &[u8]) -> impl Iterator<Item = &[u8]> {
     let mut start = 0;
@@ -57,6 +62,20 @@ pub(crate) fn sizes(records: &[u8]) -> Result<(usize, usize), PatchError> {
     Ok((text_bytes, text_bytes.saturating_add(count.saturating_mul(ID_OVERHEAD_BYTES))))
 }
 
+/// Whether a patch only adds a few ids. It gives them no places, so several such patches can be applied as one.
+pub(crate) fn is_tiny_addition(patch: &[u8]) -> bool {
+    let adds = |change: Change<'_>| matches!(change, Change::Entry { .. }).then_some(()).ok_or(ListError::Damaged);
+    matches!(patch, [FORM_LINES, records @ ..] if records.len() <= TINY_BYTES && changes::read(records, adds).is_ok())
+}
+
+/// Applies [tiny additions](is_tiny_addition), with one pass over the file for many of them.
+pub(crate) fn apply_additions(old: &[u8], patches: &[&[u8]], max_len: usize) -> Result<Vec<u8>, PatchError> {
+    let batches = patches.chunks(TINY_AT_ONCE);
+    let mut records = batches.map(|batch| Vec::from_iter(batch.iter().flat_map(|patch| &patch[1..]).copied()));
+    let first = apply(old, &records.next().unwrap_or_default(), max_len)?;
+    records.try_fold(first, |file, records| apply(&file, &records, max_len))
+}
+
 pub(crate) fn apply(old: &[u8], records: &[u8], max_len: usize) -> Result<Vec<u8>, PatchError> {
     let (mut added, mut removed, mut added_bytes, end) = (Vec::<Id>::new(), Vec::new(), 0, line_end(old));
     let note = |change: Change<'_>| {
@@ -72,6 +91,7 @@ pub(crate) fn apply(old: &[u8], records: &[u8], max_len: usize) -> Result<Vec<u8
     };
     changes::read(records, note).map_err(|_| PatchError::Malformed)?;
     added.sort_unstable();
+    spend(Effort::Lines, old.len());
     let mut added = added.iter().map(|id| [id.as_str().as_bytes(), end].concat()).peekable();
     let (mut removed, mut new) = (removed.into_iter().peekable(), Vec::with_capacity(old.len() + added_bytes));
     for (number, line) in lines(old).enumerate() {
@@ -85,4 +105,26 @@ pub(crate) fn apply(old: &[u8], records: &[u8], max_len: usize) -> Result<Vec<u8
     added.for_each(|added| new.extend_from_slice(&added));
     crate::within(new.len(), max_len)?;
     if removed.next().is_some() { Err(PatchError::WrongBase) } else { Ok(new) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_run_of_additions_and_removals_gives_what_each_in_turn_would() {
+        let (mut rng, mut ids, mut patches) = (fastrand::Rng::with_seed(1), Vec::<String>::new(), Vec::new());
+        let first = Vec::from(*b"0\n");
+        let mut file = first.clone();
+        for step in 0..700 {
+            ids.extend((0..rng.usize(1..4)).map(|_| format!("{:032x}\n", rng.u128(..))));
+            ids.sort();
+            ids.drain(..usize::from(step % 300 == 299));
+            let next = [&first, ids.concat().as_bytes()].concat();
+            patches.push(diff(&std::mem::replace(&mut file, next), &file).unwrap());
+        }
+        let patches = Vec::from_iter(patches.iter().map(Vec::as_slice));
+        assert_eq!(patches.iter().filter(|patch| !is_tiny_addition(patch)).count(), 2);
+        assert_eq!(crate::apply_all(first.into(), &patches, file.len()).unwrap(), file);
+    }
 }

@@ -13,8 +13,8 @@ use crate::node::link::{LinkConfig, View};
 use crate::node::riders;
 
 /// A newcomer needs every symbol of a capsule before it can use a carrier. So a capsule rides only if its own frames bring
-/// those in this time, which is half of a short stay.
-const LONGEST_SOLVING_S: f64 = 30.0;
+/// those in this time, so that a stay of a minute does at 20% loss.
+const LONGEST_SOLVING_S: f64 = 40.0;
 /// It must solve each new capsule afresh. So none rides within this long of the start of the one before.
 const CALM_US: u64 = (PROMISE_S / 2.0 * 1e6) as u64;
 /// A carrier's share grows by this part, which pays for the riders' headers and for the frames that a new capsule strands.
