@@ -22,6 +22,8 @@ struct Sending {
     /// Each shard's point, and the edits to its frame.
     shards: Vec<(u8, Option<Edit>)>,
     jobs: u8,
+    /// The genuine frame on which each shard with an odd point rides.
+    carrier: Option<u16>,
 }
 
 impl Sending {
@@ -39,7 +41,10 @@ impl Sending {
         )?;
         let frames = self.shards.iter().scan(Name::default(), |last, (point, edit)| {
             let mut frame = Vec::new();
-            *last = capsule.write_shard(&mut frame, *point, &[*last]);
+            match self.carrier.filter(|_| point % 2 == 1) {
+                Some(carrier) => frame = capsule.ride(&pick(&SCENE.frames, carrier)[..], *point, *last),
+                None => *last = capsule.write_shard(&mut frame, *point, &[*last]),
+            }
             Some(edited(&frame, edit.as_slice()))
         });
         Some(frames.collect())

@@ -4,6 +4,7 @@ use std::hint::black_box;
 use std::time::Instant;
 
 use driftcast_core::capsule::{Capsule, MAX_STATEMENT_BYTES, MAX_SYMBOLS, TRAILER_BYTES};
+use driftcast_core::node::{LinkConfig, LinkKind};
 use driftcast_core::statement::{Kind, MAX_ENDING_BYTES, ReleaseBody, Signer as Key, SigningKey, Unstamped};
 use driftcast_core::wire;
 
@@ -23,7 +24,31 @@ fn time(calls: usize, mut call: impl FnMut(usize)) -> f64 {
     (0..9).map(pass).fold(f64::INFINITY, f64::min)
 }
 
+/// What a false rider costs a listener that has its carrier of 128 KB, and one that wants it.
+fn rider_ns() -> [f64; 2] {
+    let mut signer = Signer::newest(340, 20);
+    let (list, old) = (signer.whole("list", &noise(1, 9000), false), signer.whole("rules", &noise(2, 9000), false));
+    let rules = signer.step("rules", &[&old.bundle[..], &noise(3, 128_000)].concat(), false);
+    let stream = rig::Published { payloads: rules.payloads[1..].to_vec(), ..rules.clone() };
+    let capsule =
+        Capsule::new(list.release.class.id(), 0, &noise(4, MAX_ENDING_BYTES), &[0; 150], 266).expect("it is short");
+    let ride = |(carrier, point): (&Vec<u8>, u8)| {
+        let mut altered = capsule.ride(carrier, point, [0; 6]);
+        altered.iter_mut().last().into_iter().for_each(|byte| *byte ^= 1);
+        altered
+    };
+    let riders = Vec::from_iter(stream.frames(0..200).iter().zip(0..).map(ride));
+    [&rules, &old].map(|held| {
+        let link = LinkConfig { kind: LinkKind::ReceiveOnly, ..radio(1400) };
+        let mut device = Device::new(&signer, 1, link).holding(&list).holding(held);
+        device.hear_statement(rules.release.statement());
+        rig::shards(capsule.clone()).take(MAX_SYMBOLS).for_each(|frame| device.hear(&frame));
+        time(2000, |call| _ = device.node.receive(device.now, device.link, &riders[call % riders.len()]))
+    })
+}
+
 fn main() {
+    println!("The dearest false rider takes {:.0?} ns, if its carrier is held and if it is wanted", rider_ns());
     for (mtu, len) in [(1400, 1_000_000), (1400, 8_000_000), (200, 8_000_000)] {
         let mut signer = Signer::new(mtu, 20);
         let (old, new) = (signer.whole("policy", b"old", false), signer.whole("policy", &noise(1, len), false));

@@ -1,0 +1,37 @@
+# A revocation rides on the stragglers' frames
+
+Figures are simulated seconds unless they say otherwise. [docs/capsules.md](../docs/capsules.md#riders) has the format.
+
+## The problem
+
+A third of `day-real`'s beam goes to minimum shares of other classes, and two thirds late in the day. Nearly every truck already has those bytes. They cost the slowest 1% of trucks
+1.2 s in the first three hours, and over 2 s later. They cannot be cut: holding them to 5% broke the ten minutes for 64 releases of `sat-classes`.
+
+## The idea
+
+Each of the two audiences knows what the other lacks. So a frame can be the sum of a shard and a symbol, and each takes out the half that it knows.
+
+[An earlier sketch](beam-priorities.md#what-the-floors-leave) would use only bytes that are old enough for every truck to have. That turned out to be needless. A truck that lacks the carrier
+loses nothing by a rider, since the plain frame would not have brought it the revocation either. So shares stay as they were, and riders are added to whatever frames can bear them.
+
+## The hard part is the straggler
+
+It must take the shard out, so it needs the whole capsule. A newcomer has nothing of the revocation's class, and cannot check any of that capsule's bytes. These ways were weighed by arithmetic, and only the last was built:
+
+| Way | Why not |
+|---|---|
+| Wait until it has the class's log by the plain lane | That takes its whole ten minutes |
+| Put a digest of the capsule in each frame, and keep every capsule that junk gives | It must solve and hash a whole capsule for each false shard, and keep fifty for each genuine frame |
+| Let only the last step and the statement ride, as a second, narrow capsule | Its shards add up with the wide ones only by general elimination, and a newcomer needs a second kind of plain shard |
+| **A rider names the last plain shard, and the carrier's own proof judges the result** | |
+
+The chain of names already keeps junk out of a capsule. A capsule is kept once it has given a symbol that is *new*. If any right proof would do, a liar could replace the kept capsule at will, by
+letting a false one ride on a symbol that it had overheard. Now each such lie brings the listener one symbol of a payload that it wants.
+
+Two rules bound what a newcomer loses. A capsule rides only if a stay of a minute brings all of its plain shards. And none rides within five minutes of the start of the one before, since
+frames that wait for one capsule are lost when the next comes. The carriers' shares grow by 7% to pay for the rest.
+
+## Room in the frame
+
+Symbol sizes are signed, and the largest leaves three bytes free beside a proof of two nodes. A proof of one node leaves fifteen, and costs no airtime, since the anchors grow by less than the
+proofs shrink. The rider's header has exactly fifteen. Its value must fit in the carrier's symbol, so shards are now cut no longer than the largest symbol, and a stream of long steps has symbols of that size.
