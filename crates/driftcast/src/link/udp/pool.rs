@@ -1,7 +1,7 @@
 //! Which of a gateway's guests have a link in the node. The others are only rows.
 //!
-//! A link closes once it has been idle for a moment. While rows wait for one, the oldest also closes at the end of its
-//! slice, so no guest can keep another out, however slow or hostile it is. What a guest has fetched adds up.
+//! A link closes once it has been idle for a moment. While rows wait for one, it closes as soon as it is idle, and the oldest also
+//! closes at the end of its slice, so no guest can keep another out, however slow or hostile it is. What a guest has fetched adds up.
 
 use driftcast_core::Uptime;
 use driftcast_core::node::Traffic;
@@ -29,11 +29,13 @@ pub struct Pool {
     source: Option<Target>,
     /// When a waiting row may next be given a link.
     seat_at: Option<Uptime>,
+    /// The guests that have been heard in this turn. Only a guest's frame makes its link idle.
+    heard: Vec<PeerId>,
 }
 
 impl Pool {
     pub fn new(gateway: Gateway) -> Self {
-        Self { gateway, source: None, seat_at: None }
+        Self { gateway, source: None, seat_at: None, heard: Vec::new() }
     }
 
     /// The guest's peer, which is made if there is room. Otherwise the guest waits.
@@ -45,7 +47,10 @@ impl Pool {
         (target, guest): (Target, Guest),
     ) -> Option<PeerId> {
         match table.at_address(target.0, target.1) {
-            Some(id) => Some(id),
+            Some(id) => {
+                self.heard.push(id);
+                Some(id)
+            }
             None if table.is_full(wiring) => {
                 self.gateway.defer(target, guest.traffic);
                 None
@@ -88,6 +93,12 @@ impl Pool {
     pub fn wake(&mut self, wiring: &mut Wiring, table: &mut Table, port: &Port) {
         let now = wiring.now.uptime;
         self.gateway.wake(wiring, &port.socket);
+        let is_awaited = self.gateway.awaited_for(table.guests()).is_some();
+        for id in std::mem::take(&mut self.heard).into_iter().filter(|_| is_awaited) {
+            if table.get(id).is_some_and(|peer| may_close(peer, self.source) && peer.is_idle(wiring)) {
+                table.remove(wiring, id);
+            }
+        }
         for _ in 0..SEATS_A_TURN {
             let awaited_for = self.gateway.awaited_for(table.guests());
             let slice_us = if awaited_for == Some(Traffic::Urgent) { SLICE_US.0 } else { SLICE_US.1 };
@@ -110,7 +121,7 @@ impl Pool {
     /// The guests whose links may close, oldest first.
     fn closable<'a>(&self, table: &'a Table) -> impl Iterator<Item = (PeerId, &'a Peer)> + use<'a> {
         let source = self.source;
-        table.after(PeerId(0)).filter(move |(_, peer)| peer.role != Role::Configured && Some(peer.target()) != source)
+        table.after(PeerId(0)).filter(move |(_, peer)| may_close(peer, source))
     }
 
     /// With no route back just now, the guest stays a row, and asks again.
@@ -132,4 +143,8 @@ impl Pool {
             }
         }
     }
+}
+
+fn may_close(peer: &Peer, source: Option<Target>) -> bool {
+    peer.role != Role::Configured && Some(peer.target()) != source
 }
