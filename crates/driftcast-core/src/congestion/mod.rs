@@ -4,4 +4,5 @@
 mod delay;
 mod window;
 
+pub(crate) use self::delay::TIMER_NOISE_US;
 pub use self::window::{Sample, Window};

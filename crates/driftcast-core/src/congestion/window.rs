@@ -189,6 +189,11 @@ impl Window {
         self.delay.needs_base(now)
     }
 
+    /// Whether what was sent at this time has yet to be judged. If not, its losses have been answered already.
+    pub fn awaits(&self, sent_at: Uptime) -> bool {
+        sent_at >= self.round.opened_at
+    }
+
     /// Takes what a report has shown.
     pub fn take(&mut self, sample: Sample) {
         let (now, rtt_us) = (sample.reported_at, sample.reported_at.since(sample.polled_at).max(1) as f64);

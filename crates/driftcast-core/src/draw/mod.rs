@@ -4,12 +4,16 @@
 //! A [`Drawer`] knows nothing of releases or budgets. Its owner says what is wanted with each call, so it serves a node's
 //! wire and a load generator alike. See `journal/stateless-transfers.md`.
 
+mod bursts;
+mod checklist;
 mod flight;
+mod losses;
 mod pauses;
 mod picking;
 
 use std::ops::Range;
 
+pub use self::checklist::Checklist;
 use self::flight::Flight;
 use self::pauses::Pauses;
 use crate::Uptime;
@@ -86,7 +90,7 @@ impl Drawer {
 
     /// Appends the asks that are due, for the first of `wants` that the window has room for, and says what they are for.
     pub fn poll(&mut self, now: Uptime, wants: &[Want<'_>], out: &mut Vec<u8>) -> Option<Traffic> {
-        self.flight.give_up_overdue(now);
+        self.flight.note_overdue(now);
         self.flight.retain(|tag| wants.iter().any(|want| want.tag == tag));
         (self.look_at, self.has_urgent) = (None, wants.iter().any(|want| want.is_urgent));
         let mut traffic = None;
@@ -114,8 +118,12 @@ impl Drawer {
         let frame_bytes = per_frame * geometry.symbol_size + PROOF_BYTES + self.config.frame_overhead;
         let paid_bytes = want.most_bytes.saturating_sub(self.flight.bytes());
         let frames = self.flight.room_bytes(now, want.is_urgent).min(paid_bytes) as usize / frame_bytes;
-        let most = frames.min(Ask::MAX_BYTES / (per_frame * geometry.symbol_size)) * per_frame;
-        let runs = picking::pick(want, self.flight.leaves_of(want.tag), most as u32);
+        let most = (frames.min(Ask::MAX_BYTES / (per_frame * geometry.symbol_size)) as u32, per_frame as u32);
+        let (mut runs, is_short) = picking::pick(want, self.flight.leaves_of(want.tag), most);
+        if runs.is_empty() && is_short {
+            self.flight.forget_doubtful(now, want.tag);
+            (runs, _) = picking::pick(want, self.flight.leaves_of(want.tag), most);
+        }
         if runs.is_empty() {
             return None;
         }
@@ -123,7 +131,7 @@ impl Drawer {
         let left_kb = (symbols * geometry.symbol_size as u64).div_ceil(1_000) as u32;
         let mtu = self.config.mtu.try_into().unwrap_or(u16::MAX);
         let ask = Ask { tag: want.tag, is_urgent: want.is_urgent, mtu, left_kb, runs };
-        self.flight.add(now, &ask, frame_bytes as f64 / per_frame as f64);
+        self.flight.add(now, &ask, frame_bytes, per_frame);
         Some(ask)
     }
 
@@ -162,7 +170,7 @@ impl Drawer {
 
     /// Whether the last few asks have brought little or nothing. The gateway has gone, or the path drops large frames.
     pub fn is_failing(&mut self, now: Uptime) -> bool {
-        self.flight.give_up_overdue(now);
+        self.flight.note_overdue(now);
         self.flight.is_failing()
     }
 

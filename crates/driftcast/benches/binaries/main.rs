@@ -1,10 +1,11 @@
 //! What the real binaries cost: `cargo bench -p driftcast --bench binaries [-- PART...]`.
 //!
 //! The parts are `transfer`, `footprint`, `small`, `junk`, `publish`, `week`, `gateway`, `bulk`, `sharing`,
-//! `paths` and `million`. Every bundle that arrives is compared with the one that was published.
+//! `paths`, `million` and `drawing`. Every bundle that arrives is compared with the one that was published.
 //! The exit code is 1 if a target is missed.
 
 mod bulk;
+mod drawing;
 mod footprint;
 mod junk;
 mod links;
@@ -104,6 +105,7 @@ fn main() -> ExitCode {
         ("sharing", links::measure_sharing),
         ("paths", links::measure_paths),
         ("million", million::measure),
+        ("drawing", drawing::measure),
     ];
     let chosen: Vec<_> = std::env::args().skip(1).filter(|arg| arg != "--bench").collect();
     assert!(chosen.iter().all(|arg| parts.iter().any(|(name, _)| name == arg)), "unknown part in {chosen:?}");
