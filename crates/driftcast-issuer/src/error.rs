@@ -27,6 +27,8 @@ pub enum IssuerError {
     Opa(#[from] crate::guard::opa::Refusal),
     #[error(transparent)]
     Edit(#[from] crate::EditRefusal),
+    #[error("{0}: {1}")]
+    List(ClassName, crate::lists::ListRefusal),
     #[error("{}: {cause}", path.display())]
     Io { path: PathBuf, cause: io::Error },
     #[error(

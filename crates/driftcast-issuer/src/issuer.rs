@@ -261,7 +261,11 @@ impl Issuer {
     /// [`IssuerError::Unreviewed`], [`IssuerError::Restored`], [`IssuerError::MissedEpoch`], [`IssuerError::TakenBack`]
     /// or [`IssuerError::NotOverruled`]. With a shared store it returns up to a second after its commit.
     pub fn decide(&self, start: Start, decision: &Decision, progress: &dyn Fn(Stage)) -> Result<Publication> {
-        publish::decide(&publish::permit::prepared(&self.0, decision)?, &start, decision, progress)
+        let made = publish::decide(&publish::permit::prepared(&self.0, decision)?, &start, decision, progress)?;
+        if made.release.retires {
+            publish::list::retire_urgent_part(&self.0, &made.release.class, decision.now)?;
+        }
+        Ok(made)
     }
 
     /// The record that [`Self::decide`] would make now. Nothing is signed, and no version is used.
@@ -504,6 +508,8 @@ impl Issuer {
     }
 
     fn put_in_force(&self, proposal: &Proposal, unheard: bool) -> Result<Rotation> {
+        // A revocation of keys voids the lists' logs in a shared store, so this machine first takes what they have.
+        let lists = self.lists_to_carry(proposal);
         let rotation = match rotate::accept(&self.0, proposal, unheard) {
             Err(first) if first.reason().is_full_disk() && waiting::make_room(&self.0) => {
                 // The root is stale if the first try was saved all the same.
@@ -512,6 +518,8 @@ impl Issuer {
             }
             accepted => accepted,
         }?;
+        // If that fails, any daemon or `tend_lists` does it.
+        lists.iter().for_each(|list| drop(list.tend()));
         // Whoever next writes to the store dates what this leaves undated.
         let _ = self.0.cached().and_then(|state| arrivals::conclude(&self.0, &arrivals::undated(&state), || Ok(())));
         Ok(rotation)

@@ -39,6 +39,7 @@
 //! | edit a bundle without undoing another edit | [`Issuer::get`], [`Origin`] |
 //! | release in stages, or on a date | [`Issuer::stage`], [`Issuer::promote`], [`Issuer::halt`], [`Issuer::sign_due`] |
 //! | decide a class that needs several people | [`approval`] |
+//! | change a set of ids, one at a time | [`lists`] |
 //! | accept the outcome of a conflict | [`Issuer::settle`] |
 //! | change the keys | [`Issuer::propose`], [`Proposal::sign`], [`Issuer::accept`] |
 //! | drive a relay node | [`Feed`] |
@@ -59,6 +60,7 @@ mod files;
 mod history;
 mod issuer;
 pub mod keys;
+pub mod lists;
 mod lock;
 mod naming;
 mod outbox;
@@ -82,6 +84,7 @@ pub use issuer::Issuer;
 pub use naming::DecisionName;
 pub use outbox::{Cursor, Export};
 pub use publish::guard::edits::{EditRefusal, Origin, Reversal};
+pub use publish::list::ListPart;
 pub use publish::permit::Consent;
 pub use publish::rollout::RolloutRefusal;
 pub use publish::schedule::Due;

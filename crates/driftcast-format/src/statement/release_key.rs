@@ -66,7 +66,10 @@ impl ReleaseKey {
     }
 
     pub(super) fn allows_name(&self, class: &str) -> bool {
-        self.classes.is_empty() || self.classes.iter().any(|listed| listed.as_str() == class)
+        // Whoever may sign a list may sign both of its classes.
+        let is_named = |name: &ClassName| name.as_str() == class;
+        self.classes.is_empty()
+            || self.classes.iter().any(|it| is_named(it) || it.urgent_part().as_ref().is_some_and(is_named))
     }
 
     /// Whether its releases may be missing from the issuer's log.

@@ -67,7 +67,7 @@ pub(super) fn build(
 ) -> Result<(ReleaseBody, Vec<Bytes>, Built)> {
     let class = shelf.class;
     let has_class = match content {
-        Content::Bundle(_) | Content::Staged(..) => true,
+        Content::Bundle(_) | Content::Staged(..) | Content::List(_) => true,
         Content::Earlier(_) | Content::Named(_) | Content::Promotion(_) | Content::General => basis.entry.is_some(),
         Content::Nothing | Content::EmptyForOpa(_) => basis.may_exist,
     };
@@ -97,7 +97,7 @@ pub(super) fn build(
         shelf,
         mtu: machine.mtu,
         now: basis.issued,
-        is_list: false,
+        is_list: matches!(content, Content::List(_)),
         oldest_program: basis.trust.root().oldest_program,
     };
     let does_not_rebuild = || IssuerError::DoesNotRebuild(class.clone());
@@ -164,6 +164,7 @@ pub(super) fn resolve(machine: &Machine, shelf: &Shelf<'_>, content: &Content) -
         Content::Promotion(_) => (kept(present.and_then(Release::staged), "staged")?, false),
         Content::General if present.is_some_and(|present| !present.retires) => (kept(present, "general")?, false),
         Content::Bundle(bundle) | Content::Staged(bundle, _) => (check_size(bundle).map(|()| bundle.clone())?, false),
+        Content::List(part) => (check_size(&part.file).map(|()| part.file.clone())?, false),
         Content::Earlier(version) => (earlier_bundle(machine, shelf, &(*version).into())?, false),
         Content::Named(name) => (earlier_bundle(machine, shelf, name)?, false),
         Content::Nothing | Content::EmptyForOpa(_) | Content::General => (Bytes::new(), true),

@@ -4,6 +4,7 @@ pub mod advice;
 mod draft;
 pub mod guard;
 mod known_urgent;
+pub(crate) mod list;
 mod openers;
 mod overheard;
 pub(crate) mod panels;
@@ -85,6 +86,8 @@ pub enum Content {
     Promotion(Audience),
     /// What the devices outside the rollout run, for everyone.
     General,
+    /// The next file of a [list](crate::lists).
+    List(Box<list::ListPart>),
 }
 
 impl Content {
@@ -213,6 +216,7 @@ pub(crate) fn decide(
     let now = start.store_time.map_or(decision.now, |latest| decision.now.min(latest));
     // A slow clock would give the next version again after the store was restored.
     let past = machine.surely_past(now);
+    let part = if let Content::List(part) = &decision.content { Some(part) } else { None };
     let seen = start.evidence.seen(machine, decision.urgent)?;
     let (mut attester, mut is_authored) = (Attester::new(machine, decision.urgent), false);
     let publication = machine.transact_with_spare(decision.urgent, |state| {
@@ -226,6 +230,7 @@ pub(crate) fn decide(
         }
         let ledger = machine.verify(state.clone())?;
         let come = surely_come(now, past);
+        list::check(machine, &ledger, class, &decision.content)?;
         if let Some(standing) = rollout::standing(machine, &ledger, class, decision, come)? {
             return Ok(standing);
         }
@@ -261,6 +266,7 @@ pub(crate) fn decide(
         attester.sign(state, &ledger.trust, &key, 1)?;
         let entry = Entry::new(&publication.release, files.clone());
         overheard::log(machine, &ledger, state.classes.entry(class.clone()).or_default(), class, entry);
+        part.inspect(|part| part.enter(state, &publication.release));
         state.restores.note_publication(class);
         if let Some((old, _)) = ledger.offered(class).filter(|_| decision.content.is_step()) {
             state.restores.carry_set_back(&old.mark, &publication.release);
@@ -284,8 +290,9 @@ fn refuse_superseded(
     decision: &Decision,
     seen: &History,
 ) -> Result<()> {
-    // A version says exactly what its operator had seen, and has been checked.
-    if matches!(machine.consent.origin, guard::edits::Origin::Versions(_)) {
+    // A version says exactly what its operator had seen, and has been checked. So has a list's file.
+    let is_list = matches!(decision.content, Content::List(_));
+    if is_list || matches!(machine.consent.origin, guard::edits::Origin::Versions(_)) {
         return Ok(());
     }
     let history = if decision.urgent { &void::history_without(ledger, class) } else { ledger.state.history(class) };
@@ -318,7 +325,9 @@ fn tidied(machine: &Machine, publication: Publication, is_authored: bool) -> Pub
         if machine.stores.remote.is_some() && is_authored {
             authorship::note(machine, &publication.release)?;
         }
-        arrivals::conclude(machine, std::slice::from_ref(class), || upkeep::tidy(machine, class))
+        // A list's next release does not go by dates, so it need not wait until this one is surely in the past.
+        let dated = if publication.release.is_list { &[] } else { std::slice::from_ref(class) };
+        arrivals::conclude(machine, dated, || upkeep::tidy(machine, class))
     };
     Publication { trouble: tidy().err().map(|error| error.to_string()), ..publication }
 }
@@ -340,6 +349,7 @@ pub(crate) fn rehearse(
     progress: &dyn Fn(Stage),
 ) -> Result<Record> {
     let (ledger, signer) = admit_now(machine, machine.read()?, class)?;
+    list::check(machine, &ledger, class, &decision.content)?;
     if let Some(standing) = rollout::standing(machine, &ledger, class, decision, decision.now)? {
         return Ok(standing.record);
     }
@@ -445,8 +455,9 @@ fn basis(
     now: Timestamp,
     past: Option<Timestamp>,
 ) -> Result<Basis> {
-    let is_urgent = decision.urgent;
-    if !is_urgent {
+    // A list is made from its log, which has every revocation, and not from a file that may be stale or a thief's.
+    let (is_urgent, is_list) = (decision.urgent, matches!(decision.content, Content::List(_)));
+    if !is_urgent && !is_list {
         routine::check(machine, ledger, class, key, &decision.content)?;
     }
     rollout::refuse_panel(ledger, class, &decision.content).map_err(refused(class))?;
@@ -496,7 +507,7 @@ fn basis(
     let parents = lineage.replaces.as_deref().unwrap_or_default();
     lineage.known_urgent = known_urgent::of_next(machine, ledger, class, parents, (version, urgent));
     // Only the issuer overrules a revoked key by a routine release.
-    let revoked_before = match is_urgent {
+    let revoked_before = match is_urgent || is_list {
         _ if routine::is_delegates(&ledger.trust, key) => None,
         true => ledger.state.revocations.last().copied(),
         false => routine::revoked_before(ledger, class),

@@ -106,6 +106,7 @@ fn check_content(machine: &Machine, ledger: &Ledger, decision: &Decision, body: 
         | Content::Staged(..)
         | Content::Promotion(_)
         | Content::Nothing
+        | Content::List(_)
         | Content::EmptyForOpa(_) => None,
     };
     refusal.map(refused(&body.class)).map_or(Ok(()), Err)

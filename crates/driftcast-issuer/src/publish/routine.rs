@@ -73,6 +73,7 @@ fn buries_lost_revocation(machine: &Machine, ledger: &Ledger, class: &ClassName,
 fn keeps(content: &Content, winner: &Release) -> bool {
     match content {
         Content::Bundle(bundle) => !winner.retires && winner.sha256 == sha256(bundle),
+        Content::List(part) => winner.sha256 == sha256(&part.file),
         Content::Nothing | Content::EmptyForOpa(_) => winner.retires,
         Content::Earlier(_) | Content::Named(_) | Content::Staged(..) | Content::Promotion(_) | Content::General => {
             false

@@ -228,7 +228,9 @@ impl Ledger {
     /// The class's own release, if this issuer knows of no later one, can have forgotten none, and every device takes it.
     fn sure_release(&self, class: &ClassName) -> Option<&Release> {
         let is_sure = self.standing(class) == Standing::Current && self.classes[class].outcome.obstacles.is_empty();
-        self.offered(class).map(|(_, release)| release).filter(|_| is_sure)
+        // Each side of a list's conflict lacks the other's changes.
+        let is_whole = |release: &Release| !release.is_list || self.classes[class].outcome.rivals().is_empty();
+        self.offered(class).map(|(_, release)| release).filter(|release| is_sure && is_whole(release))
     }
 }
 

@@ -5,6 +5,7 @@
 //! before that, since only the spare would outlive a restored backup, so its files get their room first. A machine that
 //! is cut off from its shared store swaps its spare instead.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -465,15 +466,17 @@ impl Machine {
 
     /// Uploads the files of what this machine knows and `stored` lacks, such as a release made during an outage.
     pub fn supply(&self, store: &dyn Store, known: &State, stored: &State) -> Result<()> {
-        let cache = self.stores.without_shared();
+        let (cache, mut lists) = (self.stores.without_shared(), BTreeSet::new());
         for (name, class) in &known.classes {
             let is_stored = |entry| stored.classes.get(name).is_some_and(|stored| stored.entries.contains(entry));
             for entry in class.entries.iter().filter(|entry| !entry.files.is_empty() && !is_stored(*entry)) {
+                lists.extend(known.lists.of_part(name));
                 let shelf = Shelf::open(&cache, &self.trust_of(known)?, name, Some(entry))?;
                 // A store that refuses a listing must not keep a revocation out of it.
                 shelf.restock(store, &shelf.listing(store).unwrap_or_default(), false)?;
             }
         }
+        lists.into_iter().try_for_each(|list| crate::lists::lifecycle::supply(self, store, list))?;
         let pages: Vec<_> = stored.log.page_names().collect();
         cache.upload(store, known.log.page_names().filter(|page| !pages.contains(page)), |_, page| log::is_intact(page))
     }

@@ -127,6 +127,10 @@ impl<'a> Repeater<'a> {
         for class in ledger.classes.keys() {
             let renewal = proof::renewal(&self.machine.stores, &ledger, class);
             let Some((renewal, (entry, own))) = renewal.zip(ledger.own(class)) else { continue };
+            // Neither side of a list's conflict is right. Its signer replaces both.
+            if own.is_list && ledger.trust.upholds(own) {
+                continue;
+            }
             if !ledger.trust.upholds(own) && !authorship::may_carry(self.machine, &ledger.trust, own) {
                 continue;
             }

@@ -22,6 +22,7 @@ use super::twins::TwinRoots;
 use super::unchecked::Unchecked;
 use crate::files;
 use crate::history::{History, Lanes, Mark, Source, Staged};
+use crate::lists::coverage::Lists;
 
 /// The number under which each of a class's files was saved, by its name without the number.
 pub(crate) type Files = BTreeMap<String, u64>;
@@ -75,6 +76,8 @@ pub(crate) struct State {
     /// A machine of 0.2.0 drops this from a shared store, and the next spare puts it back.
     #[serde(default, with = "packed", skip_serializing_if = "Roll::is_empty")]
     pub roll: Roll,
+    #[serde(default, with = "packed", skip_serializing_if = "Lists::is_empty")]
+    pub lists: Lists,
     pub log: Log,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unchecked: Vec<Unchecked>,
@@ -234,6 +237,7 @@ impl State {
                 known.merge(class);
             }
         }
+        merged.merge_lists(other.lists);
         merged
             .unchecked
             .retain(|own| other.unchecked.iter().all(|it| (&it.class, &it.mark) != (&own.class, &own.mark)));

@@ -48,6 +48,9 @@ pub struct ClassReport {
     /// Whether that version ends the class.
     #[serde(skip)]
     pub retires: bool,
+    /// Whether it is one of a list's two classes.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_list: bool,
     /// The newest version that this issuer has, if any.
     pub own_version: Option<Version>,
     /// The size of that version's bundle, unless it ended the class.
@@ -174,6 +177,7 @@ pub(crate) fn status(machine: &Machine, ledger: Ledger) -> Result<Status> {
             class: class.clone(),
             version,
             retires: ledger.classes.get(class).is_some_and(|verdict| verdict.newest.0.retires()),
+            is_list: crate::lists::standing::is_list(&ledger, class),
             own_version: own.map(|release| release.version),
             bundle_bytes: own.filter(|release| !release.retires).map(|release| release.len),
             general_bytes: replaced.filter(|release| !release.retires).map(|release| release.len),
@@ -215,7 +219,7 @@ pub(crate) fn status(machine: &Machine, ledger: Ledger) -> Result<Status> {
 }
 
 /// Only a directory is looked at, since each look at a shared store is billed. [`crate::Issuer::mend`] does that.
-fn lacks_payloads(machine: &Machine, ledger: &Ledger, class: &ClassName) -> Result<bool> {
+pub(crate) fn lacks_payloads(machine: &Machine, ledger: &Ledger, class: &ClassName) -> Result<bool> {
     let Some((entry, release)) = ledger.own(class).filter(|_| machine.stores.remote.is_none()) else {
         return Ok(false);
     };

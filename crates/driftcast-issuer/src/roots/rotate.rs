@@ -12,6 +12,7 @@ use super::{release_keys, waiting};
 use crate::error::At;
 use crate::history::History;
 use crate::keys::{Key, NewKeys, Role};
+use crate::lists::{lifecycle, standing};
 use crate::replica::attestation::LineKind;
 use crate::replica::ledger::{Ledger, Standing, is_delegated};
 use crate::replica::line::Record;
@@ -79,6 +80,7 @@ pub(crate) fn propose(
     let twins = if change.abandon_twins { Vec::new() } else { ledger.state.twin_roots.stranded(&ledger.trust) };
     let release_keys = release_keys::next(&ledger, &twins, change, release.public())?;
     let body = next_root(old, change, release_keys, heartbeat.public(), now)?;
+    standing::names(&ledger).try_for_each(|list| lifecycle::refuse_signers(&body, list))?;
     let mut proposal = Proposal::new(Some(&ledger.trust), body, machine.mtu)?;
     proposal.allow_for(&ledger.state.restores.found);
     if let Some(revocation) = &change.revocation {

@@ -125,7 +125,7 @@ fn flags_beyond(one: &Proposal, other: &Proposal) -> impl Iterator<Item = String
 }
 
 /// This machine's copy of `proposal`. The signatures cover only the root, so that says best what else was meant.
-pub(super) fn original(machine: &Machine, proposal: &Proposal) -> Option<Proposal> {
+pub(crate) fn original(machine: &Machine, proposal: &Proposal) -> Option<Proposal> {
     own(machine).map(|(_, own)| own).find(|own| own.body() == proposal.body())
 }
 

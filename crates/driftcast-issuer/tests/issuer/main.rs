@@ -14,6 +14,7 @@ mod gaps;
 mod keys;
 mod lanes;
 mod layout;
+mod lists;
 mod losses;
 mod mesh;
 mod moves;

@@ -41,6 +41,7 @@ impl ExportArgs {
     fn export(&self, issuer: &Issuer) -> Result<()> {
         if !super::lacks_spare(issuer) {
             super::schedule::sign_due(issuer);
+            super::list::sign_all(issuer);
         }
         let (Export { mut parcel, mut lacking }, status) = (issuer.export_with_gaps()?, issuer.status()?);
         add_delegated(issuer, &status, &mut parcel);

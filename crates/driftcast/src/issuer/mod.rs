@@ -7,6 +7,7 @@ mod departure;
 mod export;
 mod get;
 mod init;
+pub(crate) mod list;
 mod log;
 mod publish;
 mod rollout;

@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use clap::{Arg, Args};
 use driftcast_core::{Bytes, ClassName, MAX_BUNDLE_BYTES, Timestamp, Version, sha256};
 use driftcast_issuer::guard::{self, Allow, Candidate};
+use driftcast_issuer::lists::ListRefusal;
 use driftcast_issuer::{
     AuditedLine, Consent, Content, Decision, DecisionName, Follows, Issuer, LineKind, Memory, Proof, Proposal,
     Publication, Record, Stage, Start, advice,
@@ -359,6 +360,9 @@ impl PublishArgs {
             bundle = self.read().with_context(named)?.into();
             let known = issuer.classes()?;
             let newest = known.iter().find(|known| known.class == *class);
+            if newest.is_some_and(|newest| newest.is_list) {
+                return Err(ListRefusal::NO_FILE.of(class).into());
+            }
             previous = newest.map(|newest| newest.version);
             let staged = newest.and_then(|newest| newest.rollout.clone()).filter(|it| it.sha256 == sha256(&bundle));
             self.terms.refuse_past(|date| {

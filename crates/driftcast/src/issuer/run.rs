@@ -53,6 +53,9 @@ pub struct RunArgs {
 
     #[command(flatten)]
     standby: StandbyArgs,
+
+    #[command(flatten)]
+    lists: super::list::ListArgs,
 }
 
 impl RunArgs {
@@ -70,6 +73,7 @@ impl RunArgs {
         let can_hear = is_two_way(&links);
         let setup = Setup { paths, trust, config: relay_config(), links };
         let mirrors = self.mirrors.open(&setup, feed.issuer().shared_address().as_deref())?;
+        let lists = self.lists.open()?;
         let daemon = Served::open(setup, &self.api, HookArgs::default())?;
 
         // Each has a thread, so that a heartbeat's stamp never holds up a release. They end with the process:
@@ -104,6 +108,7 @@ impl RunArgs {
             heartbeat
         })?;
         super::schedule::keep(feed.clone(), daemon.handle())?;
+        lists.start(feed.clone(), daemon.handle())?;
         listen(feed, daemon.handle())?;
         mirrors.start(&daemon.handle())?;
         info!("{} is ready", self.place.issuer.display());
@@ -112,6 +117,7 @@ impl RunArgs {
             refuse_changes([
                 ("issuer", new.place.issuer == self.place.issuer),
                 ("never_alone", new.standby == self.standby),
+                ("write_api, its files or list_batch", new.lists == self.lists),
                 ("api", new.api.api == self.api.api),
                 ("mirror or serve", new.mirrors == self.mirrors),
             ])?;

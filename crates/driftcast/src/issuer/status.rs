@@ -15,6 +15,10 @@ use super::approvers::describe_panel;
 use super::troubles::Troubles;
 use super::{Reach, can_publish, date, held_keys, list, log, rollout, standby};
 
+/// No other command publishes a list.
+const LIST_REMEDY: &str =
+    "`driftcast issuer run` signs a list again by itself, and otherwise `driftcast list resume` does";
+
 #[derive(Debug, Args)]
 pub struct StatusArgs {
     #[command(flatten)]
@@ -35,6 +39,8 @@ impl StatusArgs {
         // It is asked first, so that whatever it records meanwhile shows in one or the other.
         let daemon = Troubles::ask(issuer);
         let unrecorded = daemon.issuer.filter(|daemon| daemon.unrecorded_alarm);
+        // It may sign a list, so it comes before the status. A store that fails is reported below.
+        let unsigned = if may_write { super::list::examine(issuer) } else { Vec::new() };
         let (status, outage) = match examine(issuer, may_write) {
             // The store's trouble is reported below, as a failure.
             Err(error @ (IssuerError::Unavailable { .. } | IssuerError::NoState(_))) => {
@@ -86,10 +92,12 @@ impl StatusArgs {
         } else {
             let kept = issuer.shared_address().map(|address| format!(", with its state in {address}"));
             writeln!(out, "fleet {}{}\n{}", trust.fleet(), kept.unwrap_or_default(), describe_root(trust.root()))?;
-            classes.iter().try_for_each(|class| writeln!(out, "{}", describe_class(class)))?;
+            // A list's urgent part gets a line only if something is wrong with it.
+            let mut shown = classes.iter().filter(|report| report.class.list_of().is_none() || is_in_doubt(report));
+            shown.try_for_each(|class| writeln!(out, "{}", describe_class(class)))?;
         }
         let mut alarms = alarms(&status);
-        alarms.extend(troubles.into_iter().chain(tampering).chain(unread));
+        alarms.extend(troubles.into_iter().chain(tampering).chain(unread).chain(unsigned));
         let silence = (!silent.is_empty()).then(|| IssuerError::Silent(silent).to_string());
         match silence {
             // Without a daemon, only an export would have confirmed anything.
@@ -184,6 +192,8 @@ pub(super) fn alarms(status: &Status) -> Vec<String> {
         )
     });
     let classes = status.classes.iter().filter_map(|report| match (&report.class, &report.conflict) {
+        (_, conflict) if report.is_list => (conflict.is_some() || report.lapsed || is_lost(status, report))
+            .then(|| format!("devices may lack some changes of {}; {LIST_REMEDY}", report.class)),
         (class, Some(conflict)) => Some(describe_conflict(class, conflict)),
         (class, None) if report.lapsed => {
             Some(format!("new devices cannot get {class}, since its keys were replaced. {} it again", remedy(report).0))
@@ -325,7 +335,11 @@ fn remedy(report: &ClassReport) -> (&'static str, &'static str) {
 fn describe_class(report: &ClassReport) -> String {
     let (_, repeat) = remedy(report);
     let standing = match (report.standing, report.own_version) {
+        (Standing::Current, _) if report.vouched && report.is_list => "a current list".into(),
         (Standing::Current, _) if report.vouched => "current".into(),
+        (Standing::Current | Standing::Behind | Standing::Retired | Standing::Unknown, _) if report.is_list => {
+            format!("not confirmed; {LIST_REMEDY}")
+        }
         (Standing::Current, _) => "the last published here; another key for the class may have published since".into(),
         (Standing::Ended, _) => "retired".into(),
         (Standing::Delegated, _) => "published by another key that the root lists".into(),

@@ -13,9 +13,11 @@ use crate::device::Place;
 
 #[derive(Debug, Subcommand)]
 pub enum Command {
+    #[command(flatten)]
+    Issuer(crate::issuer::list::Command),
     /// Ask a device about an id; exits with 0 if it is clear, 1 if it is listed, and 3 if the device cannot tell
     Check(device::CheckArgs),
-    /// Print a list's ids, one a line
+    /// Print a list's ids, one to a line, from a device's directory or an issuer's
     Export(ExportArgs),
 }
 
@@ -26,12 +28,19 @@ pub struct ExportArgs {
 
     /// The list's name
     class: ClassName,
+
+    #[command(flatten)]
+    issuer: crate::issuer::list::IssuerExportArgs,
 }
 
 impl Command {
     pub fn run(self) -> Result<ExitCode> {
         match self {
             Self::Check(args) => Ok(device::check(&args)),
+            Self::Issuer(command) => command.run(),
+            Self::Export(ExportArgs { place, class, issuer }) if issuer.is_for(&place.data) => {
+                issuer.run(place.data, &class).map(|()| ExitCode::SUCCESS)
+            }
             Self::Export(args) => device::export(&args.place, &args.class),
         }
     }

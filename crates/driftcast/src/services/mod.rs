@@ -37,7 +37,7 @@ pub struct ApiArgs {
     pub(crate) api: Option<SocketAddr>,
 }
 
-fn api_address(text: &str) -> Result<SocketAddr> {
+pub(crate) fn api_address(text: &str) -> Result<SocketAddr> {
     match text.parse::<u16>() {
         Ok(port) => Ok((Ipv4Addr::LOCALHOST, port).into()),
         Err(_) => text.to_socket_addrs()?.next().context("it names no address"),

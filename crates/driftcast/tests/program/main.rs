@@ -12,6 +12,7 @@ mod full_disk;
 mod issuer;
 mod large_files;
 mod links;
+mod lists;
 mod memory;
 mod mesh;
 mod mirrors;

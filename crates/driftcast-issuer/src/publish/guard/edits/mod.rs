@@ -12,6 +12,7 @@ use rayon::prelude::*;
 use self::reversal::Comparison;
 pub use self::reversal::Reversal;
 use crate::history::{Mark, Source};
+use crate::lists::{ListRefusal, standing};
 use crate::publish::{Content, earlier_bundle, refused, rollout};
 use crate::replica::ledger::Ledger;
 use crate::replica::machine::Machine;
@@ -91,6 +92,9 @@ pub(crate) fn get(
     now: Timestamp,
 ) -> Result<(Version, Bytes)> {
     let ledger = machine.read()?;
+    if standing::is_list(&ledger, class) {
+        return Err(ListRefusal::NO_FILE.of(class));
+    }
     let shelf = Shelf::open(&machine.stores, &ledger.trust, class, ledger.own(class).map(|(entry, _)| entry))?;
     let release = match named {
         None => present(&ledger, class, now)?,

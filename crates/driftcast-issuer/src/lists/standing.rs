@@ -1,0 +1,106 @@
+//! How a list's two classes stand in the issuer's state. Nothing here does I/O.
+
+use driftcast_format::statement::{DecisionId, Release};
+use driftcast_format::{ClassName, Timestamp};
+
+use super::book::Book;
+use super::coverage::{Coverage, Era, Known};
+use super::refusal::Doubt;
+use crate::history::{Mark, Source};
+use crate::replica::ledger::Ledger;
+use crate::replica::state::Entry;
+
+/// Whether a class is a part of a list. A release that was only heard may be a thief's, so it counts only if the log has
+/// none.
+pub(crate) fn is_list(ledger: &Ledger, class: &ClassName) -> bool {
+    ledger.own(class).map(|(_, own)| own).or(ledger.winner(class)).is_some_and(|release| release.is_list)
+}
+
+pub(crate) fn names(ledger: &Ledger) -> impl Iterator<Item = &ClassName> {
+    ledger.classes.keys().filter(|class| class.list_of().is_none() && is_list(ledger, class))
+}
+
+/// The decisions in the log that the class's next release replaces.
+pub(crate) fn logged_heads(ledger: &Ledger, class: &ClassName) -> Vec<DecisionId> {
+    ledger.state.history(class).heads_among(|source| source == Source::Log).into_iter().map(Mark::id).collect()
+}
+
+/// What the file of the class's own release covers, in whatever era.
+pub(crate) fn coverage<'a>(ledger: &'a Ledger, class: &ClassName) -> Option<&'a Coverage> {
+    ledger.state.lists.coverage(class, &ledger.own(class)?.1.sha256)
+}
+
+/// The trusted releases that nothing has replaced, and that the log lacks.
+pub(super) fn unlogged<'a>(ledger: &'a Ledger, class: &'a ClassName) -> impl Iterator<Item = (&'a Mark, Source)> {
+    let (history, trusts) = (ledger.state.history(class), ledger.trusts(class));
+    let heads = history.heads().into_iter().filter(move |head| trusts(head) && !history.accepted.contains(&head.id()));
+    heads.map(|head| (head, history.marks[head])).filter(|(_, source)| *source != Source::Log)
+}
+
+/// The base, or the urgent part.
+pub(super) struct Part<'a> {
+    pub class: &'a ClassName,
+    /// The release that the next is built on.
+    pub own: Option<&'a (Entry, Release)>,
+    /// `None` if the whole file must be compared with the log.
+    pub coverage: Option<&'a Coverage>,
+    /// Whether it needs a release even if no id changes: to end a conflict, or after a restore or a revocation of keys.
+    pub is_unsettled: bool,
+}
+
+impl<'a> Part<'a> {
+    fn of(ledger: &'a Ledger, class: &'a ClassName, era: Era, may_be_vouched_for: bool) -> Self {
+        let own = ledger.own(class).filter(|(_, own)| own.is_list);
+        let has_rivals = ledger.classes.get(class).is_some_and(|verdict| !verdict.outcome.rivals().is_empty());
+        let is_restored = may_be_vouched_for && ledger.state.restores.may_lack_release(class);
+        Self {
+            class,
+            own,
+            coverage: own.and(coverage(ledger, class)).filter(|coverage| coverage.era == era),
+            is_unsettled: own.is_none() || has_rivals || is_restored || ledger.in_force(class).is_none(),
+        }
+    }
+
+    pub fn sha256(&self) -> Option<[u8; 32]> {
+        self.own.map(|(_, own)| own.sha256)
+    }
+
+    pub fn issued(&self) -> Timestamp {
+        self.own.map_or(Timestamp(0), |(_, own)| own.issued)
+    }
+}
+
+pub(super) struct Standing<'a> {
+    pub ledger: &'a Ledger,
+    pub base: Part<'a>,
+    pub urgent: Part<'a>,
+    pub known: Known,
+    pub era: Era,
+}
+
+impl<'a> Standing<'a> {
+    pub fn of(ledger: &'a Ledger, list: &'a ClassName, urgent_part: &'a ClassName) -> Self {
+        let is_base_sure = !ledger.state.restores.may_lack_release(list);
+        let known = ledger.state.lists.known(list);
+        let era = Era { revoked_in: ledger.state.revocations.last().copied().unwrap_or(0), resumes: known.resumes };
+        let (base, urgent) = (Part::of(ledger, list, era, true), Part::of(ledger, urgent_part, era, is_base_sure));
+        Self { ledger, base, urgent, known, era }
+    }
+
+    pub fn is_restored(&self) -> bool {
+        self.ledger.state.restores.may_lack_release(self.base.class)
+    }
+
+    /// `is_restore_harmless` if every machine that may have signed the list has given the store what it has.
+    pub fn doubt(&self, book: &Book, is_cut_off: bool, is_restore_harmless: bool) -> Option<Doubt> {
+        let parts = [self.base.class, self.urgent.class].into_iter();
+        let heard = Vec::from_iter(parts.flat_map(|part| unlogged(self.ledger, part)).map(|(_, source)| source));
+        let doubts = [
+            ((self.is_restored() && !is_restore_harmless) || heard.contains(&Source::Forgotten), Doubt::Restored),
+            (is_cut_off, Doubt::CutOff),
+            (book.lacks(&self.known.tallies), Doubt::Lost),
+            (!heard.is_empty(), Doubt::Overheard),
+        ];
+        doubts.into_iter().find_map(|(applies, doubt)| applies.then_some(doubt))
+    }
+}

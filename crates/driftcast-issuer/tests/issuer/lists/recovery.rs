@@ -1,0 +1,181 @@
+//! A list through restores, losses, rotations and thefts.
+
+use driftcast_issuer::lists::{Doubt, Pace, Round};
+use driftcast_issuer::{Change, Revocation};
+use driftcast_store::{Access, Disk, FakeDisk};
+
+use super::{Desk, change, ids, on_devices, pair};
+use crate::support::{Rig, class, revocation};
+
+fn doubt(desk: &Desk<'_>) -> Option<Doubt> {
+    desk.list.backlog(Round::Routine, false).unwrap().doubt
+}
+
+fn resume(rig: &Rig, found: &str) -> usize {
+    rig.issuer.resume_list(&class("cards"), "ann", ids(found), &|| rig.tick()).unwrap()
+}
+
+fn has_conflict(rig: &Rig) -> bool {
+    rig.issuer.classes().unwrap().iter().any(|report| report.conflict.is_some())
+}
+
+#[test]
+fn a_restored_directory_gets_its_changes_back_from_the_spare() {
+    let rig = Rig::new(1);
+    let desk = Desk::create(&rig, "a");
+    let backup = rig.disk.snapshot(&rig.paths.dir);
+    desk.add("b", Pace::Urgent);
+    desk.sign_all();
+    desk.add("c", Pace::Routine);
+    rig.disk.restore(&backup);
+    assert_eq!(Desk::open(&rig).sign_all(), ids("a b c"));
+}
+
+#[test]
+fn releases_that_a_restore_has_lost_are_signed_again_without_a_further_change() {
+    let rig = Rig::new(1);
+    let desk = Desk::create(&rig, "a");
+    let backup = rig.disk.snapshot(&rig.paths.dir);
+    desk.add("b", Pace::Urgent);
+    desk.sign_all();
+    rig.disk.restore(&backup);
+    assert_eq!(Desk::open(&rig).sign_all(), ids("a b"));
+}
+
+#[test]
+fn a_backup_on_a_new_machine_signs_only_urgent_additions_until_it_is_resumed() {
+    let rig = Rig::new(1);
+    let desk = Desk::create(&rig, "a b");
+    let backup = rig.disk.snapshot(&rig.paths.dir);
+    desk.add("forgotten", Pace::Routine);
+    desk.sign_all();
+    rig.disk.wipe();
+    rig.disk.restore(&backup);
+
+    let desk = Desk::open(&rig);
+    desk.add("urgent", Pace::Urgent);
+    desk.add("routine", Pace::Routine);
+    desk.remove("b", Pace::Urgent);
+    assert_eq!((desk.sign_all(), doubt(&desk), rig.vouched("cards")), (ids("a b urgent"), Some(Doubt::Restored), None));
+    assert_eq!(resume(&rig, "a forgotten"), 1);
+    assert_eq!((on_devices(&rig.issuer), doubt(&Desk::open(&rig))), (ids("a forgotten routine urgent"), None));
+    assert!(rig.vouched("cards").is_some() && rig.vouched("cards+urgent").is_some());
+}
+
+#[test]
+fn a_log_that_has_lost_signed_changes_removes_nothing_and_gets_them_back_from_the_signed_files() {
+    let rig = Rig::new(1);
+    Desk::create(&rig, "a b");
+    [&rig.paths.dir, &rig.paths.floor].iter().for_each(|top| rig.disk.remove_tree(&top.join("lists")));
+    let desk = Desk::open(&rig);
+    desk.add("c", Pace::Routine);
+    desk.remove("a", Pace::Routine);
+    assert_eq!((desk.sign_all(), doubt(&desk)), (ids("a b c"), Some(Doubt::Lost)));
+    assert_eq!(resume(&rig, ""), 2);
+    let desk = Desk::open(&rig);
+    desk.remove("a", Pace::Routine);
+    assert_eq!((desk.sign_all(), desk.list.ids(), doubt(&desk)), (ids("b c"), ids("b c"), None));
+}
+
+#[test]
+fn lost_signed_files_are_made_again_from_the_log() {
+    for lost in [&["cards"][..], &["cards+urgent"], &["cards", "cards+urgent"]] {
+        let rig = Rig::new(1);
+        let desk = Desk::create(&rig, "a");
+        desk.add("b", Pace::Urgent);
+        desk.sign(Round::Urgent);
+        let folder = |part: &&str| rig.paths.dir.join("payloads").join(hex::encode(class(part).id().0));
+        lost.iter().for_each(|part| rig.disk.remove_tree(&folder(part)));
+        let desk = Desk::open(&rig);
+        desk.add("c", Pace::Urgent);
+        assert_eq!(desk.sign(Round::Urgent).len(), 1);
+        assert_eq!(desk.sign_all(), ids("a b c"), "{lost:?}");
+    }
+}
+
+#[test]
+fn two_machines_that_signed_apart_end_with_the_union_and_no_conflict() {
+    let bucket = FakeDisk::new(0);
+    let [a, b] = pair(1, &bucket);
+    let (here, there) = (Desk::create(&a, "both old"), Desk::open(&b));
+    there.list.prepare(false).unwrap();
+    here.add("a", Pace::Urgent);
+    here.remove("both old", Pace::Routine);
+    here.sign_all();
+    there.record(change("b both", Pace::Urgent, None));
+    there.record(change("routine", Pace::Routine, None));
+    [Round::Urgent, Round::Routine].iter().for_each(|it| drop(there.list.sign_alone(*it, &|| b.tick()).unwrap()));
+    assert_eq!(on_devices(&b.issuer.without_store()), ids("b both old routine"));
+
+    // Any command gives the bucket the other's releases, and their changes with them.
+    b.issuer.finish().unwrap();
+    assert_eq!([a.vouched("cards"), a.vouched("cards+urgent")], [None, None]);
+    assert_eq!((here.sign_all(), has_conflict(&a)), (ids("a b both routine"), false));
+}
+
+#[test]
+fn a_restored_bucket_is_mended_without_the_operator() {
+    let bucket = FakeDisk::new(0);
+    let [a, b] = pair(1, &bucket);
+    let desk = Desk::create(&a, "a old");
+    let backup = bucket.snapshot("/bucket".as_ref());
+    desk.add("b", Pace::Urgent);
+    desk.sign_all();
+    desk.remove("old", Pace::Routine);
+    bucket.restore(&backup);
+    assert_eq!((desk.sign_all(), doubt(&desk)), (ids("a b"), None));
+    assert!(a.vouched("cards").is_some() && a.vouched("cards+urgent").is_some());
+    assert_eq!(Desk::open(&b).list.ids(), ids("a b"));
+}
+
+#[test]
+fn a_list_goes_on_through_rotations_and_revocations() {
+    let plain = Change { revocation: Some(Revocation::default()), ..Change::default() };
+    for next_root in [Change::default(), plain, revocation()] {
+        let bucket = FakeDisk::new(0);
+        let [a, b] = pair(1, &bucket);
+        Desk::create(&b, "a old").add("unsigned", Pace::Urgent);
+        b.disk.wipe();
+        a.rotate(&next_root);
+        let desk = Desk::open(&a);
+        desk.remove("old", Pace::Routine);
+        assert_eq!((desk.sign_all(), has_conflict(&a)), (ids("a unsigned"), false));
+        a.wipe();
+        assert_eq!(Desk::open(&a).list.ids(), ids("a unsigned"));
+    }
+}
+
+#[test]
+fn after_a_revocation_the_list_is_as_the_log_says_whatever_the_thief_signed() {
+    let rig = Rig::new(1);
+    let desk = Desk::create(&rig, "a b");
+    let thief = rig.stolen();
+    let stolen = Desk::open(&thief);
+    stolen.add("junk", Pace::Urgent);
+    stolen.remove("a", Pace::Urgent);
+    stolen.sign_all();
+    let forged = ["cards", "cards+urgent"].map(|part| thief.exported(part).unwrap().0);
+    forged.iter().for_each(|release| _ = rig.hear(release));
+    desk.remove("b", Pace::Routine);
+    assert_eq!((desk.sign(Round::Routine).len(), doubt(&desk)), (0, Some(Doubt::Overheard)));
+
+    rig.rotate(&Change { revocation: Some(Revocation::default()), ..Change::default() });
+    assert_eq!((desk.sign_all(), has_conflict(&rig)), (ids("a"), false));
+    assert!(forged.iter().all(|forged| rig.exported(forged.class.as_str()).unwrap().0.may_follow(forged)));
+}
+
+#[test]
+fn the_bucket_alone_cannot_change_a_list_and_nor_can_a_revoked_key() {
+    let bucket = FakeDisk::new(0);
+    let [a, b] = pair(1, &bucket);
+    let (desk, thief) = (Desk::create(&a, "a"), Desk::open(&b));
+    thief.record(change("a", Pace::Urgent, Some(thief.list.seen())));
+    let segment = b.disk.files().into_iter().find(|(path, _)| path.extension() == Some("segment".as_ref())).unwrap().0;
+    let unsigned = [&[1, 64][..], &[0; 64], &b.disk.peek(&segment).unwrap()].concat();
+    bucket.write("/bucket/lists/cards/0-0.changes".as_ref(), unsigned.into(), Access::Public).unwrap();
+    assert_eq!(desk.sign_all(), ids("a"));
+
+    a.rotate(&revocation());
+    thief.list.upload().unwrap();
+    assert_eq!(desk.sign_all(), ids("a"));
+}
