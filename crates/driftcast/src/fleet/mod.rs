@@ -1,4 +1,4 @@
-//! `fleet report`: joins the counts of gateways and roadside units into one page. See `journal/coverage.md`.
+//! The `fleet` commands, which join the counts of gateways and roadside units. See `journal/coverage.md`.
 
 mod ages;
 mod chart;
@@ -9,6 +9,7 @@ mod page;
 mod report;
 mod sources;
 mod unlisted;
+mod wait;
 mod words;
 
 use std::io::Write;
@@ -27,6 +28,8 @@ use crate::files;
 pub(crate) enum Command {
     /// Show how much of the fleet has each recent release
     Report(ReportArgs),
+    /// Wait until a share of the connected trucks have a release, and fail if they do not in time
+    Wait(wait::WaitArgs),
 }
 
 #[derive(Debug, Args)]
@@ -50,7 +53,10 @@ pub(crate) struct ReportArgs {
 
 impl Command {
     pub fn run(self) -> Result<ExitCode> {
-        let Self::Report(args) = self;
+        let args = match self {
+            Self::Report(args) => args,
+            Self::Wait(args) => return args.run().map(|()| ExitCode::SUCCESS),
+        };
         let trust = args.trust.as_deref().map(files::read_trust_file).transpose()?;
         let report = Report::join(sources::ask_all(&args.from)?, trust.as_ref());
         report.warnings().for_each(|(from, warning)| eprintln!("! {from} {warning}"));

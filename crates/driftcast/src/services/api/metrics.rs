@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use driftcast_core::node::{
-    ClassState, ClassStatus, Counts, Coverage, Point, RolloutState, RolloutStatus, StageCounts,
+    ClassState, ClassStatus, Counts, Coverage, Point, ReleaseCoverage, RolloutState, RolloutStatus, StageCounts,
 };
 use prometheus::{CounterVec, GaugeVec, Opts, Registry, Result, TextEncoder};
 
@@ -105,6 +105,19 @@ const STAGE_COUNTS: &[Column<StageCounts>] = &[
     ("coverage_staged_waiting", "Other devices in its stage", |counts| Some(counts.waiting.into())),
 ];
 
+/// For each class, the most guests that have not shown one of its urgent releases in the time that is promised.
+fn overdue(releases: &[ReleaseCoverage]) -> impl Iterator<Item = ([&str; 1], f64)> {
+    const PROMISED_S: u32 = 600;
+    let mut most = BTreeMap::new();
+    for release in releases {
+        let counts = release.guests.last().filter(|_| release.is_urgent && release.age_s > PROMISED_S);
+        let lacking = counts.map_or(0, |point| point.counts.total() - u64::from(point.counts.current));
+        let most = most.entry(release.class.as_str()).or_insert(0);
+        *most = lacking.max(*most);
+    }
+    most.into_iter().map(|(class, lacking)| ([class], lacking as f64))
+}
+
 pub fn render(overview: &Overview, coverage: Option<&Coverage>) -> Result<String> {
     let (page, report) = (Page(Registry::new()), &overview.report);
     page.add(
@@ -177,6 +190,8 @@ pub fn render(overview: &Overview, coverage: Option<&Coverage>) -> Result<String
     let newest = BTreeMap::from_iter(releases.map(|release| (release.class.as_str(), release)));
     let versions = newest.iter().map(|(class, release)| ([*class], release.version.0 as f64));
     page.add("coverage_version", "The release that the counts are of: the newest known here", ["class"], versions)?;
+    let help = "Connected devices that lack an urgent release which is over ten minutes old";
+    page.add("coverage_overdue", help, ["class"], coverage.iter().flat_map(|it| overdue(&it.releases)))?;
     let groups = newest.iter().flat_map(|(class, release)| {
         let guests = release.guests.last().map(|point| point.counts).unwrap_or_default();
         [([*class, "guests"], guests), ([*class, "passers"], Point::recent(&release.passers, release.age_s))]
@@ -215,5 +230,26 @@ impl Page {
             rows.into_iter().for_each(|(row, value)| gauges.with_label_values(&row).set(value));
             self.0.register(Box::new(gauges))
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn guests_are_overdue_only_for_an_urgent_release_that_is_over_ten_minutes_old() {
+        let release = |(class, is_urgent, age_s, behind): (&str, bool, u32, u32)| -> ReleaseCoverage {
+            let guests =
+                [serde_json::json!({"age_s": 0, "current": 50, "behind": behind, "rejected": 1, "unknown": 2})];
+            let release = serde_json::json!({
+                "class": class, "version": 1, "is_urgent": is_urgent, "retires": false, "issued_unix_s": 0, "age_s": age_s,
+                "guests": guests, "passers": [],
+            });
+            serde_json::from_value(release).unwrap()
+        };
+        let releases =
+            [("cards", true, 900, 7), ("cards", true, 700, 4), ("cards", true, 5, 99), ("maps", false, 900, 9)];
+        assert_eq!(Vec::from_iter(overdue(&releases.map(release))), [(["cards"], 10.0), (["maps"], 0.0)]);
     }
 }

@@ -13,6 +13,7 @@ tests:
       - {series: 'driftcast_coverage_version{instance="cut-off", class="list"}', values: 1x80}
       - {series: 'driftcast_coverage_sample{instance="cut-off", class="list", group="guests"}', values: 100x80}
       - {series: 'driftcast_coverage_current{instance="cut-off", class="list", group="guests"}', values: 100x80}
+      - {series: 'driftcast_coverage_overdue{instance="live", class="list"}', values: 3x59 100x9 stale}
     promql_expr_test:
       - expr: class_group:driftcast_coverage:ratio + 0
         eval_time: 45m
@@ -32,3 +33,5 @@ tests:
     alert_rule_test:
       - {alertname: FleetRejectsRelease, eval_time: 45m, exp_alerts: []}
       - {alertname: FleetRejectsRelease, eval_time: 60m, exp_alerts: [exp_labels: {class: list, group: guests}]}
+      - {alertname: RevocationStoppedSpreading, eval_time: 55m, exp_alerts: []}
+      - {alertname: RevocationStoppedSpreading, eval_time: 68m, exp_alerts: [exp_labels: {class: list}]}

@@ -1,4 +1,4 @@
-//! `fleet report`, against real gateways and against sources that misbehave.
+//! `fleet report` and `fleet wait`, against real gateways and against sources that misbehave.
 
 use std::fs;
 use std::io::{Read, Write};
@@ -99,6 +99,31 @@ fn a_revocation_that_has_reached_no_source_is_shown_by_the_trust_file() {
         let latest = printed.parse::<Value>().unwrap()["releases"][0].take();
         assert_eq!([&latest["version"], &latest["guests"]["current"], &latest["guests"]["behind"]], [version, 0, 1]);
     }
+}
+
+#[test]
+fn a_script_waits_until_the_share_has_a_release_and_every_gateway_has_answered() {
+    let (fleet, [issuer_at, at, api, dead_api]) = (Fleet::new(), [(); 4].map(|()| address()));
+    let (skipped, good) = (fleet.publish("list", b"good once"), fleet.publish("list", b"good"));
+    let _issuer = fleet.start_issuer(&[udp(issuer_at, &[])]);
+    let _gateway = start(&fleet.device("gateway"), &[udp(at, &[issuer_at])], &["--api", &api.to_string()]);
+    let trucks = [("plain", "--log=info"), ("fussy", "--check=list=grep -q good")];
+    let _trucks = trucks.map(|(name, flag)| start(&fleet.device(name), &[udp(address(), &[at])], &[flag]));
+    let wait = |version: u64, flags: &str| {
+        let mut command = driftcast();
+        command.args(["fleet", "wait", "list", &version.to_string(), &format!("--from=http://{api}")]);
+        command.args(flags.split(' ')).env("NO_PROXY", "127.0.0.0/8");
+        command
+    };
+    wait_for_guests(&[api], good, [2, 0, 0]);
+    assert!(succeeds(&mut wait(skipped, "--share=100%")).starts_with("100% of 2 connected trucks have it"));
+    fails(&mut wait(good, &format!("--timeout=1 --from=http://{dead_api}")), "is not counted");
+    fails(&mut wait(good + 1, "--timeout=1"), "no gateway has heard of it");
+
+    let bad = fleet.publish_with("list", b"bad", &["--urgent"]);
+    succeeds(&mut wait(bad, "--share=50%"));
+    wait_for_guests(&[api], bad, [1, 0, 1]);
+    fails(&mut wait(bad, "--timeout=1"), "99% in time: 50% of 2 connected trucks have it, and 1 rejected it");
 }
 
 #[test]
