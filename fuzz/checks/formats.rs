@@ -56,7 +56,7 @@ pub fn statements(data: &[u8]) {
             }
             Forgery::Extended { statement, fields } => {
                 let original = *pick(&genuine, statement);
-                let fields: BTreeMap<u8, u8> = fields.into_iter().map(|(id, value)| (85 + id % 43, value)).collect();
+                let fields: BTreeMap<u8, u8> = fields.into_iter().map(|(id, value)| (100 + id % 28, value)).collect();
                 let tail = fields.iter().flat_map(|(id, value)| [*id, 1, *value]);
                 let Some(extended) = sign_like(original, &original.body().into_iter().chain(tail).collect::<Vec<_>>())
                 else {
