@@ -13,6 +13,7 @@ mod fountains;
 mod frames;
 pub mod gateway;
 mod mirrors;
+mod opa_bundles;
 mod rollouts;
 mod scene;
 #[path = "../../crates/driftcast-issuer/tests/support/mod.rs"]
@@ -31,6 +32,7 @@ pub use fountains::fountains;
 pub use frames::frames;
 pub use gateway::gateway;
 pub use mirrors::mirrors;
+pub use opa_bundles::opa_bundles;
 pub use rollouts::rollouts;
 pub use trails::trails;
 pub use wrappers::wrappers;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use driftcast_core::storage::Storage;
+use driftcast_core::storage::{Key, Storage};
 use driftcast_store::{Paths, RealDisk, Store, inspect, inspect_with};
 
 use crate::rig::*;
@@ -32,7 +32,10 @@ fn inspect_changes_nothing_and_reports_only_what_a_program_can_read() {
     let mut half_done = 0;
     for operations in 0..18 {
         let device = Device::holding(0, &[&bundle("list", 1)]);
-        let (store, _) = device.start();
+        let (store, recovered) = device.start();
+        // A node keeps the active release in the cache until the next one is active.
+        let first = &recovered.active[0];
+        store.write(&Key::of_release(first), first.statement().to_bytes().into()).unwrap();
         device.disk.stop_after(operations);
         let _ = store.activate(&bundle("list", 2));
         device.disk.heal();

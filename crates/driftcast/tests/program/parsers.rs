@@ -73,6 +73,11 @@ fn patches_round_trip_and_damaged_ones_stay_within_their_limit() {
 }
 
 #[test]
+fn the_names_of_any_opa_bundles_data_are_few_and_fit_for_roots() {
+    holds("opa_bundles", checks::opa_bundles);
+}
+
+#[test]
 fn wrappers_round_trip_and_damaged_recipes_stay_within_their_limit() {
     holds("wrappers", checks::wrappers);
 }
