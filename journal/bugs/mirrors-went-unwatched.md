@@ -21,4 +21,4 @@
   The test in `mirror/scrub.rs` checks the turns.
 - **Not built:** To read every revocation's files in five minutes. A class includes its last revocation for good, so that could be the whole mirror.
 - **Cost:** A round reads up to twice as much.
-- **What remains:** Files beyond the five batches still wait for the turn of all files.
+- **What remained:** Files beyond the five batches still waited for the turn of all files. [Their stamps and their starts](../mirror-writers.md#reading-back) now show most damage sooner.

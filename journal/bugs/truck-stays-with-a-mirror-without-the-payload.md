@@ -11,4 +11,4 @@ Script: `truck_stays_with_a_mirror_that_lacks_the_payload`.
   gives nothing as urgent for a minute, that is a problem of the link, and the truck tries the other addresses. A held poll is given up for that,
   since it could last ten minutes. The script now takes about 75 s.
 - **Cost.** While every address lacks the payload, a new connection at most every four minutes, after a few quicker ones.
-- **Not changed.** The gateway's own `--serve` still shows as up, since it serves all that the gateway has.
+- **The gateway's side** was [fixed later](served-mirror-is-up-without-a-payload.md).

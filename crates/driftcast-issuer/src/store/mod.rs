@@ -7,7 +7,9 @@
 mod bucket;
 mod directory;
 
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use driftcast_format::Bytes;
 
@@ -24,6 +26,17 @@ pub struct Head {
     /// What it holds.
     pub bytes: Bytes,
     /// The store's own name for this content, if it has one.
+    pub tag: Option<String>,
+}
+
+/// What a listing says of a file. It changes when the file is written again.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Stamp {
+    /// When it was last written, by the store's clock.
+    pub modified: Option<SystemTime>,
+    /// Its length.
+    pub len: u64,
+    /// The store's own name for its content, if it has one.
     pub tag: Option<String>,
 }
 
@@ -61,14 +74,34 @@ pub trait Store: Send + Sync {
     /// A whole file, or `None` if there is none.
     fn get(&self, name: &str) -> Result<Option<Bytes>>;
 
+    /// Those of a file's bytes that lie in `range`, or `None` if there is no file.
+    fn get_range(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>> {
+        Ok(self.get(name)?.map(|bytes| cut(&bytes, range)))
+    }
+
+    /// Whether [`Self::get_range`] reads less than the whole file, as far as is known.
+    fn has_ranges(&self) -> bool {
+        false
+    }
+
     /// Saves files durably. One that exists is replaced whole.
     fn put(&self, files: &[(String, Bytes)]) -> Result<()>;
 
     /// The names of the files in `dir`, each starting with `dir`.
     fn list(&self, dir: &str) -> Result<Vec<String>>;
 
+    /// As [`Self::list`], with what the store says of each file.
+    fn list_stamps(&self, dir: &str) -> Result<Vec<(String, Stamp)>> {
+        Ok(self.list(dir)?.into_iter().map(|name| (name, Stamp::default())).collect())
+    }
+
     /// Removes those of `names` that exist.
     fn remove(&self, names: &[String]) -> Result<()>;
+}
+
+fn cut(bytes: &Bytes, range: Range<u64>) -> Bytes {
+    let within = |offset: u64| offset.min(bytes.len() as u64) as usize;
+    bytes.slice(within(range.start)..within(range.end))
 }
 
 /// Describes a store that holds files for others to download, and not an issuer's state.

@@ -1,12 +1,14 @@
 //! A mirror under a prefix of an S3 bucket. It uses the issuer's client, whose conditional writes swap the head.
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
 
 use anyhow::{Result, ensure};
 use driftcast_core::Bytes;
 use driftcast_core::mirror::{HEAD, PAYLOADS, STATEMENTS};
-use driftcast_issuer::store::{self, Head, Public, Store};
+use driftcast_issuer::store::{self, Head, Public, Stamp, Store};
+use driftcast_store::locked;
 
 use super::site::{Site, cache_control};
 
@@ -15,7 +17,7 @@ const CLIENTS_OWN: [&str; 2] = ["probe", "pulse"];
 
 pub struct Bucket {
     store: Arc<dyn Store>,
-    last_head: Option<Head>,
+    last_head: Mutex<Option<Head>>,
 }
 
 impl Bucket {
@@ -29,38 +31,54 @@ impl Bucket {
                 "it overlaps {issuers}, which has the issuer's state; give the mirror a prefix of its own"
             );
         }
-        Ok(Self { store: store::connect_public(address, Public { head_name: HEAD, cache_control })?, last_head: None })
+        Ok(Self {
+            store: store::connect_public(address, Public { head_name: HEAD, cache_control })?,
+            last_head: None.into(),
+        })
     }
 }
 
 impl Site for Bucket {
-    fn list(&mut self) -> Result<BTreeSet<String>> {
-        Ok(self.store.list(STATEMENTS)?.into_iter().chain(self.store.list(PAYLOADS)?).collect())
+    fn list(&self) -> Result<BTreeMap<String, Stamp>> {
+        Ok(self.store.list_stamps(STATEMENTS)?.into_iter().chain(self.store.list_stamps(PAYLOADS)?).collect())
     }
 
-    fn list_top(&mut self) -> Result<Vec<String>> {
+    fn list_top(&self) -> Result<Vec<String>> {
         let names = self.store.list("")?.into_iter().map(|path| path.trim_start_matches('/').to_owned());
         Ok(names.filter(|name| !CLIENTS_OWN.contains(&&**name)).collect())
     }
 
-    fn head(&mut self) -> Result<Option<Bytes>> {
-        self.last_head = self.store.head()?;
-        Ok(self.last_head.as_ref().map(|head| head.bytes.clone()))
+    fn head(&self) -> Result<Option<Bytes>> {
+        let mut last = locked(&self.last_head);
+        *last = self.store.head()?;
+        Ok(last.as_ref().map(|head| head.bytes.clone()))
     }
 
-    fn swap_head(&mut self, new: Bytes) -> Result<bool> {
-        Ok(self.store.swap(self.last_head.as_ref(), new)?)
+    fn swap_head(&self, new: Bytes) -> Result<bool> {
+        Ok(self.store.swap(locked(&self.last_head).as_ref(), new)?)
     }
 
-    fn get(&mut self, path: &str, _: usize) -> Result<Option<Bytes>> {
+    fn get(&self, path: &str, _: usize) -> Result<Option<Bytes>> {
         Ok(self.store.get(path)?)
     }
 
-    fn put(&mut self, path: &str, bytes: Bytes) -> Result<()> {
-        Ok(self.store.put(&[(path.into(), bytes)])?)
+    fn get_range(&self, path: &str, range: Range<u64>) -> Result<Option<Bytes>> {
+        Ok(self.store.get_range(path, range)?)
     }
 
-    fn remove(&mut self, paths: &[String]) -> Result<()> {
+    fn has_ranges(&self) -> bool {
+        self.store.has_ranges()
+    }
+
+    fn put(&self, path: &str, bytes: Bytes) -> Result<()> {
+        self.put_all(&[(path.into(), bytes)])
+    }
+
+    fn put_all(&self, files: &[(String, Bytes)]) -> Result<()> {
+        Ok(self.store.put(files)?)
+    }
+
+    fn remove(&self, paths: &[String]) -> Result<()> {
         Ok(self.store.remove(paths)?)
     }
 }

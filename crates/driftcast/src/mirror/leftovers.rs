@@ -13,11 +13,17 @@ const GRACE: Duration = Duration::from_secs(900);
 pub struct Leftovers(BTreeMap<String, Instant>);
 
 impl Leftovers {
-    /// Those of `files` that have not been `named` at any look for the whole grace.
-    pub fn expired(&mut self, files: &BTreeSet<String>, named: &BTreeSet<String>, now: Instant) -> Vec<String> {
+    /// Up to `most` of the `files` that have not been `named` at any look for the whole grace.
+    pub fn expired(
+        &mut self,
+        files: &BTreeSet<String>,
+        named: &BTreeSet<String>,
+        now: Instant,
+        most: usize,
+    ) -> Vec<String> {
         let unnamed = files.difference(named).filter(|path| mirror::is_immutable(path));
         self.0 = unnamed.map(|path| (path.clone(), self.0.get(path).copied().unwrap_or(now))).collect();
-        self.0.extract_if(.., |_, since| now - *since > GRACE).map(|(path, _)| path).collect()
+        self.0.extract_if(.., |_, since| now - *since > GRACE).take(most).map(|(path, _)| path).collect()
     }
 }
 
@@ -32,7 +38,7 @@ mod tests {
         let (mut leftovers, start) = (Leftovers::default(), Instant::now());
         let mut look = |minutes: u64, named: &[&str]| {
             let named = named.iter().map(|path| path.to_string()).collect();
-            leftovers.expired(&files, &named, start + Duration::from_secs(60 * minutes))
+            leftovers.expired(&files, &named, start + Duration::from_secs(60 * minutes), 9)
         };
         assert!(look(0, &[]).is_empty() && look(10, &[undone]).is_empty() && look(14, &[]).is_empty());
         assert_eq!(look(16, &[]), [old]);

@@ -4,16 +4,21 @@
 
 mod bucket;
 mod directory;
+mod files;
+mod gaps;
+mod inspector;
 mod leftovers;
 mod reserve;
 mod scrub;
 mod server;
 mod site;
 mod stored;
+mod uploads;
 mod writer;
 
 use std::net::{SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::mpsc::channel;
 use std::time::Duration;
 
@@ -42,7 +47,7 @@ pub struct MirrorArgs {
 
 /// Mirrors whose places have been checked, and which wait for the daemon.
 pub struct Mirrors {
-    sites: Vec<(String, Box<dyn Site>)>,
+    sites: Vec<(String, Arc<dyn Site>)>,
     listener: Option<TcpListener>,
     memory_bytes: u64,
 }
@@ -65,7 +70,7 @@ impl MirrorArgs {
         Ok(Mirrors { sites, listener: self.serve.map(listen).transpose()?, memory_bytes })
     }
 
-    fn sites(&self, setup: &Setup, issuers: Option<&str>) -> Result<Vec<(String, Box<dyn Site>)>> {
+    fn sites(&self, setup: &Setup, issuers: Option<&str>) -> Result<Vec<(String, Arc<dyn Site>)>> {
         let mut sites = Vec::<(String, _)>::new();
         for place in &self.mirror {
             let name = format!("{NAME_START}{}", place.trim_end_matches('/'));
@@ -82,20 +87,20 @@ impl MirrorArgs {
     }
 }
 
-fn open_site(place: &str, own: Vec<PathBuf>, issuers: Option<&str>, fleet: FleetId) -> Result<Box<dyn Site>> {
+fn open_site(place: &str, own: Vec<PathBuf>, issuers: Option<&str>, fleet: FleetId) -> Result<Arc<dyn Site>> {
     if place.starts_with("s3://") {
-        return Ok(Box::new(bucket::Bucket::new(place, issuers)?));
+        return Ok(Arc::new(bucket::Bucket::new(place, issuers)?));
     }
     ensure!(!place.is_empty() && !place.contains("://"), "a mirror is kept in a directory or at s3://BUCKET/PREFIX");
-    let (mut directory, (tell, verdict)) = (Directory::new(Path::new(place))?, channel());
-    let mut inspect = move || {
+    let (directory, (tell, verdict)) = (Directory::new(Path::new(place))?, channel());
+    let inspect = move || {
         directory.check_place(&own)?;
-        site::survey(&mut directory, fleet).err().filter(|error| error.is::<Occupied>()).map_or(Ok(()), Err)
+        site::survey(&directory, fleet).err().filter(|error| error.is::<Occupied>()).map_or(Ok(()), Err)
     };
     std::thread::Builder::new().name("mirror".into()).spawn(move || tell.send(inspect()))?;
     // A disk that fails or stalls must not keep the other links from starting. The writer looks again, and reports it.
     verdict.recv_timeout(INSPECTION_LIMIT).unwrap_or(Ok(()))?;
-    Ok(Box::new(Directory::new(Path::new(place))?))
+    Ok(Arc::new(Directory::new(Path::new(place))?))
 }
 
 impl Mirrors {
@@ -103,7 +108,7 @@ impl Mirrors {
     pub fn start(mut self, handle: &Handle) -> Result<()> {
         if let Some(listener) = self.listener {
             let name = format!("{NAME_START}at {}", listener.local_addr()?);
-            self.sites.push((name, Box::new(server::start(listener, self.memory_bytes)?)));
+            self.sites.push((name, Arc::new(server::start(listener, self.memory_bytes)?)));
         }
         self.sites.into_iter().try_for_each(|(name, site)| writer::start(name, site, handle.clone()))
     }

@@ -1,51 +1,75 @@
 //! A place for a mirror's files, and what a writer checks before it touches one.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
 use driftcast_core::Bytes;
-use driftcast_core::mirror::{self, BlockFile, FormatError, HEAD, HEARTBEATS, Head, Heartbeats, MAX_FILE_BYTES};
+use driftcast_core::mirror::{
+    self, BlockFile, FormatError, HEAD, HEARTBEATS, Head, Heartbeats, MAX_FILE_BYTES, StatementFile,
+};
 use driftcast_core::payload::MerkleCap;
-use driftcast_core::statement::FleetId;
+use driftcast_core::statement::{FleetId, Statement};
 use driftcast_core::storage::{Key, Storage};
+use driftcast_issuer::store::Stamp;
 
 use crate::daemon::Handle;
 use crate::link::TransportReport;
 
 /// Paths are relative to the mirror, with `/` between their parts.
-pub trait Site: Send {
+pub trait Site: Send + Sync {
     /// The files in the folders of statements and payloads, apart from the site's own temporary ones.
-    fn list(&mut self) -> Result<BTreeSet<String>>;
+    fn list(&self) -> Result<BTreeMap<String, Stamp>>;
 
     /// What lies beside those folders.
-    fn list_top(&mut self) -> Result<Vec<String>> {
+    fn list_top(&self) -> Result<Vec<String>> {
         Ok(Vec::new())
     }
 
-    fn head(&mut self) -> Result<Option<Bytes>>;
+    fn head(&self) -> Result<Option<Bytes>>;
 
     /// Replaces the head in one step, if it is still what [`Self::head`] last gave, and says whether it did.
-    fn swap_head(&mut self, new: Bytes) -> Result<bool>;
+    fn swap_head(&self, new: Bytes) -> Result<bool>;
 
     /// A file, or `None` if there is none. One that has more than `most_bytes` may be cut short after those.
-    fn get(&mut self, path: &str, most_bytes: usize) -> Result<Option<Bytes>>;
+    fn get(&self, path: &str, most_bytes: usize) -> Result<Option<Bytes>>;
 
-    /// Saves a file durably. No reader sees a part of it.
-    fn put(&mut self, path: &str, bytes: Bytes) -> Result<()>;
-
-    /// Returns how many bytes that took to write.
-    fn put_block(&mut self, block: Block) -> Result<u64> {
-        self.put(&block.file.path(), block.mint()?).map(|()| block.file.file_bytes())
+    /// Those of a file's bytes that lie in `range`, or `None` if there is no file.
+    fn get_range(&self, path: &str, range: Range<u64>) -> Result<Option<Bytes>> {
+        let bytes = self.get(path, range.end as usize)?;
+        Ok(bytes.map(|bytes| bytes.slice(bytes.len().min(range.start as usize)..bytes.len().min(range.end as usize))))
     }
 
-    fn remove(&mut self, paths: &[String]) -> Result<()>;
+    /// Whether a range costs less than its whole file, as far as is known.
+    fn has_ranges(&self) -> bool {
+        true
+    }
+
+    /// Whether it is in the daemon's own memory, where all is done at once and nothing else can touch it.
+    fn is_in_memory(&self) -> bool {
+        false
+    }
+
+    /// Saves a file durably. No reader sees a part of it.
+    fn put(&self, path: &str, bytes: Bytes) -> Result<()>;
+
+    fn put_all(&self, files: &[(String, Bytes)]) -> Result<()> {
+        files.iter().try_for_each(|(path, bytes)| self.put(path, bytes.clone()))
+    }
+
+    fn put_block(&self, block: Block) -> Result<()> {
+        self.put(&block.file.path(), block.mint()?)
+    }
+
+    fn remove(&self, paths: &[String]) -> Result<()>;
 
     /// Sets room aside for a revocation, if the site can fill up and has that room.
-    fn keep_reserve(&mut self) {}
+    fn keep_reserve(&self) {}
 
     /// Frees that room, and says whether there was any.
-    fn spend_reserve(&mut self) -> bool {
+    fn spend_reserve(&self) -> bool {
         false
     }
 
@@ -53,6 +77,22 @@ pub trait Site: Send {
     fn report(&self) -> TransportReport {
         TransportReport::default()
     }
+}
+
+/// What a site held at some time after `began`.
+pub struct Listing {
+    pub began: Instant,
+    pub files: BTreeMap<String, Stamp>,
+}
+
+impl Listing {
+    pub fn of(site: &dyn Site) -> Result<Self> {
+        Ok(Self { began: Instant::now(), files: site.list()? })
+    }
+}
+
+pub fn path_of(statement: &Statement) -> String {
+    StatementFile::of(statement).path()
 }
 
 /// A block's file that has yet to be minted.
@@ -91,25 +131,27 @@ pub fn cache_control(path: &str) -> &'static str {
 
 /// Lists a site, and refuses it unless it is empty or a mirror. A file that strays into a mirror is left alone, since it
 /// must not stop a revocation.
-pub fn survey(site: &mut dyn Site, fleet: FleetId) -> Result<BTreeSet<String>> {
-    let files = site.list()?;
+pub fn survey(site: &dyn Site, fleet: FleetId) -> Result<Listing> {
+    let listing = Listing::of(site)?;
     let is_mirror = read_head(site, fleet)?.is_some()
-        || files.iter().any(|path| mirror::is_immutable(path))
+        || listing.files.keys().any(|path| mirror::is_immutable(path))
         || site.get(HEARTBEATS, MAX_FILE_BYTES)?.is_some_and(|bytes| Heartbeats::from_bytes(&bytes).is_ok());
     if is_mirror {
-        return Ok(files);
+        return Ok(listing);
     }
     if site.head()?.is_some_and(|bytes| Head::from_bytes(&bytes) == Err(FormatError::Foreign)) {
         bail!(unusable(FormatError::Foreign));
     }
-    if let Some(other) = site.list_top()?.iter().chain(&files).find(|path| ![HEAD, HEARTBEATS].contains(&&***path)) {
+    if let Some(other) =
+        site.list_top()?.iter().chain(listing.files.keys()).find(|path| ![HEAD, HEARTBEATS].contains(&&***path))
+    {
         bail!(Occupied(format!("it has other files, such as {other:?}; give the mirror a place of its own")));
     }
-    Ok(files)
+    Ok(listing)
 }
 
 /// `None` if there is none yet, or it is damaged. Only [`survey`] can tell damage from somebody else's file.
-pub fn read_head(site: &mut dyn Site, fleet: FleetId) -> Result<Option<Head>> {
+pub fn read_head(site: &dyn Site, fleet: FleetId) -> Result<Option<Head>> {
     match site.head()?.map(|bytes| Head::from_bytes(&bytes)) {
         Some(Ok(head)) if !head.is_of(fleet) => bail!(Occupied("it is another fleet's mirror".into())),
         Some(Err(error @ FormatError::UnknownFormat(_))) => bail!(unusable(error)),

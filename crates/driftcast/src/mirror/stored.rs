@@ -1,16 +1,21 @@
 //! What a mirror's head already names. Whoever can write to a mirror cannot make a writer believe in anything unsigned.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use driftcast_core::mirror::{Entry, Head, Heartbeats, MAX_FILE_BYTES, StatementFile};
 use driftcast_core::statement::{Heartbeat, Release, Statement, Trust};
 use driftcast_core::{Timestamp, Version};
 
+use super::files::Files;
 use super::site::Site;
 
 /// How far another issuer machine's clock may be ahead of this one's, for an entry whose statement is lost to be believed.
 const MOST_AHEAD_S: u64 = 300;
+/// While there is a head, one step looks for lost statements for this long. The next goes on from there.
+const SALVAGE_TIME: Duration = Duration::from_secs(2);
 
 pub struct Stored {
     /// The node's roots, and any later ones that another writer has left.
@@ -18,7 +23,7 @@ pub struct Stored {
     pub releases: Vec<Release>,
     unread: Vec<Unread>,
     /// The entries whose statements are missing or damaged.
-    lost: Vec<Entry>,
+    pub lost: Vec<Entry>,
 }
 
 /// An entry that counts although its statement was not read.
@@ -30,14 +35,14 @@ pub struct Unread {
 impl Stored {
     /// A statement that is missing or false leaves `files`, so that it is written again if the node has it.
     pub fn read(
-        site: &mut dyn Site,
+        site: &dyn Site,
         head: Option<&Head>,
         own: &Trust,
         verified: &BTreeMap<StatementFile, Release>,
-        files: &mut BTreeSet<String>,
+        files: &mut Files,
     ) -> Result<Self> {
         let mut stored = Self { trust: own.clone(), releases: Vec::new(), unread: Vec::new(), lost: Vec::new() };
-        let Some(head) = head else { return stored.salvage(site, verified, files) };
+        let Some(head) = head else { return Ok(stored) };
         stored.trust = longest_chain(site, own, head)?;
         for entry in &head.releases {
             if let Some(known) = verified.get(&entry.file()) {
@@ -45,50 +50,58 @@ impl Stored {
                 continue;
             }
             let fall_back = || {
-                files.remove(&entry.file().path());
+                files.remove(entry.file().path());
                 head.inline(entry.file()).cloned()
             };
             let found = read(site, entry.file()).map(|found| found.or_else(fall_back));
             match found.map(|found| found.map(|it| stored.trust.verify_release(&it))) {
                 Ok(Some(Err(error))) if error.needs_upgrade() => bail!("another writer has a later program: {error}"),
                 Ok(Some(Ok(release))) => stored.releases.push(release),
-                Ok(Some(Err(_))) => drop(files.remove(&entry.file().path())),
+                Ok(Some(Err(_))) => files.remove(entry.file().path()),
                 Ok(None) => stored.lost.push(*entry),
                 Err(error) => stored.unread.push(Unread { entry: *entry, cause: format!("{error:#}") }),
             }
         }
-        // The damage may be in the entry, and its statement whole.
-        if stored.lost.is_empty() { Ok(stored) } else { stored.salvage(site, verified, files) }
+        Ok(stored)
     }
 
-    /// Takes all the statements that the mirror has, since its head is missing or may be damaged. Each was named by some head.
-    fn salvage(
-        mut self,
-        site: &mut dyn Site,
+    /// Takes all the statements that the mirror has, since its head is missing, or has a lost entry whose damage may be in the
+    /// entry alone. Each was named by some head. If there `is_head`, that guards its own entries, and nothing here may fail.
+    pub fn salvage(
+        &mut self,
+        site: &dyn Site,
+        is_head: bool,
         verified: &BTreeMap<StatementFile, Release>,
-        files: &mut BTreeSet<String>,
-    ) -> Result<Self> {
-        let mut found = Vec::from_iter(statement_files(files));
-        // A root then comes before all that it signed.
-        found.sort_by_key(StatementFile::version);
+        files: &mut Files,
+    ) -> Result<()> {
+        let (mut found, began) = (Vec::from_iter(statement_files(files)), Instant::now());
+        // The roots in their order, and then the newest releases first.
+        found.sort_by_key(|file| ((file.version().counter() > 0).then_some(Reverse(file.version())), file.version()));
         for file in found {
             if let Some(known) = verified.get(&file) {
                 self.releases.push(known.clone());
-            } else if let Some(statement) = read(site, file)? {
-                match self.trust.verify_release(&statement) {
+                continue;
+            }
+            let is_held = self.trust.roots().iter().any(|root| StatementFile::of(root) == file);
+            if is_held || (is_head && began.elapsed() > SALVAGE_TIME) {
+                continue;
+            }
+            match read(site, file) {
+                Ok(Some(statement)) => match self.trust.verify_release(&statement) {
                     Ok(release) => self.releases.push(release),
                     Err(_) => _ = self.trust.extend(statement),
-                }
-            } else {
-                files.remove(&file.path());
+                },
+                Ok(None) => files.remove(file.path()),
+                Err(_) if is_head => {}
+                Err(error) => return Err(error),
             }
         }
-        Ok(self)
+        Ok(())
     }
 
     /// Makes each lost entry count, unless it cannot be true. A head is unsigned, so its word alone must not stop a class
     /// for good. `issuers_time` is the present time if this writer is the issuer. No other writer's clock need be right.
-    pub fn keep_lost(&mut self, heartbeats: &Heartbeats, files: &BTreeSet<String>, issuers_time: Option<Timestamp>) {
+    pub fn keep_lost(&mut self, heartbeats: &Heartbeats, files: &Files, issuers_time: Option<Timestamp>) {
         let heartbeat = heartbeats.of_issuer(&self.trust);
         for entry in self.lost.drain(..) {
             let is_ahead = issuers_time.is_some_and(|now| entry.version.counter() > now.0 + MOST_AHEAD_S);
@@ -118,16 +131,16 @@ impl Stored {
     }
 }
 
-fn statement_files(files: &BTreeSet<String>) -> impl Iterator<Item = StatementFile> {
-    files.iter().filter_map(|path| StatementFile::at(path))
+fn statement_files(files: &Files) -> impl Iterator<Item = StatementFile> {
+    files.paths().iter().filter_map(|path| StatementFile::at(path))
 }
 
-fn read(site: &mut dyn Site, file: StatementFile) -> Result<Option<Statement>> {
+fn read(site: &dyn Site, file: StatementFile) -> Result<Option<Statement>> {
     let bytes = site.get(&file.path(), MAX_FILE_BYTES).with_context(|| format!("it needs {}", file.path()))?;
     Ok(bytes.and_then(|bytes| file.open(&bytes)))
 }
 
-fn longest_chain(site: &mut dyn Site, own: &Trust, head: &Head) -> Result<Trust> {
+fn longest_chain(site: &dyn Site, own: &Trust, head: &Head) -> Result<Trust> {
     let mut trust = own.clone();
     for (epoch, file) in (2..).zip(head.roots_after(1)) {
         let Some(held) = trust.roots().get(epoch - 1).map(StatementFile::of) else {

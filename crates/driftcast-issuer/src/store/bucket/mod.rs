@@ -8,6 +8,7 @@ mod requests;
 
 use std::collections::BTreeSet;
 use std::future::pending;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -17,6 +18,7 @@ use driftcast_store::locked;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use http::StatusCode;
 use object_store::aws::AmazonS3Builder;
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{Attribute, Error, GetOptions, ObjectStore, ObjectStoreExt, PutMode, PutOptions, UpdateVersion};
 use tokio::runtime::Runtime;
@@ -25,8 +27,8 @@ use tokio::time::{sleep, timeout};
 use self::client::Client;
 use self::clock::Clock;
 use self::patience::{Patience, status_of};
-use self::requests::{ANSWER_LIMIT, NO_ANSWER};
-use super::{ClockReading, Head, Public, Store};
+use self::requests::{ANSWER_LIMIT, NO_ANSWER, SILENCE_LIMIT};
+use super::{ClockReading, Head, Public, Stamp, Store, cut};
 use crate::{IssuerError, Result};
 
 const HEAD: &str = "catalog";
@@ -35,8 +37,6 @@ const PROBE: &str = "probe";
 const PROBE_TEXT: Bytes = Bytes::from_static(b"Driftcast tests conditional writes on this.");
 /// An empty object that a long upload writes on the side.
 const PULSE: &str = "pulse";
-/// How long a transfer may show no sign of life. On a slow link its next bytes queue behind others.
-const SILENCE_LIMIT: Duration = Duration::from_secs(15);
 /// How often a long transfer asks whether the store is still there.
 const PROBE_PERIOD: Duration = Duration::from_secs(5);
 /// Transfers to and from a store that still answers are given up only if together they fall below 32 kbit/s.
@@ -45,8 +45,12 @@ const SLOWEST_BYTES_PER_S: u64 = 4_000;
 const SWAP_PATIENCE: Duration = Duration::from_millis(250);
 /// About what one object takes in a listing or in a request to delete it.
 const LISTED_BYTES: usize = 600;
-/// More objects than a class keeps.
-const MOST_LISTED: usize = 250;
+/// The most objects in a page of S3's listings.
+const PAGE_OBJECTS: usize = 1_000;
+/// A listing with more pages is taken to have no end.
+const MOST_PAGES: usize = 10_000;
+/// The library's words for a server that answers a range with all of the object.
+const NOT_PARTIAL: &str = "non-partial response";
 const REQUESTS_AT_ONCE: usize = 8;
 
 /// A server may take one kind of request and hang on the other.
@@ -73,6 +77,7 @@ pub struct Bucket {
     is_probed: AtomicBool,
     /// Some servers, such as older Ceph, match an ETag only without its quotes.
     wants_bare_tags: AtomicBool,
+    ignores_ranges: AtomicBool,
 }
 
 impl Bucket {
@@ -121,6 +126,7 @@ impl Bucket {
             transfers: Arc::default(),
             is_probed: false.into(),
             wants_bare_tags: false.into(),
+            ignores_ranges: false.into(),
         })
     }
 
@@ -203,6 +209,10 @@ impl Bucket {
 
     async fn try_read(&self, name: &str, known: Option<&Head>) -> Result<Option<Head>> {
         let options = GetOptions::new().with_if_none_match(known.and_then(|known| known.tag.clone()));
+        self.try_get(name, options, known).await
+    }
+
+    async fn try_get(&self, name: &str, options: GetOptions, known: Option<&Head>) -> Result<Option<Head>> {
         // The library tries again after some failures, and each try has the whole limit for its answer.
         let found = timeout(SILENCE_LIMIT, self.client()?.s3.get_opts(&self.path(name), options)).await;
         let found = match found.map_err(|_| self.no_answer())? {
@@ -212,7 +222,7 @@ impl Bucket {
             // Without the right to list, S3 refuses to say that an object is missing.
             Err(error) => return Err(self.failed(error, "s3:GetObject and s3:ListBucket")),
         };
-        let (tag, len) = (found.meta.e_tag.clone(), found.meta.size as usize);
+        let (tag, len) = (found.meta.e_tag.clone(), (found.range.end - found.range.start) as usize);
         let download = async {
             let (mut pieces, mut bytes) = (found.into_stream(), Vec::new());
             while let Some(piece) = timeout(SILENCE_LIMIT, pieces.next()).await.map_err(|_| self.no_answer())? {
@@ -369,6 +379,23 @@ impl Store for Bucket {
         Ok(if is_withheld(&read) { None } else { read?.map(|found| found.bytes) })
     }
 
+    fn get_range(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>> {
+        if self.has_ranges() {
+            let options = || GetOptions::new().with_range(Some(range.clone()));
+            match self.runtime.block_on(self.patience.persist(async || self.try_get(name, options(), None).await)) {
+                Err(error) if error.to_string().contains(NOT_PARTIAL) => {
+                    self.ignores_ranges.store(true, Ordering::Relaxed)
+                }
+                read => return Ok(read?.map(|found| found.bytes)),
+            }
+        }
+        Ok(self.get(name)?.map(|bytes| cut(&bytes, range)))
+    }
+
+    fn has_ranges(&self) -> bool {
+        !self.ignores_ranges.load(Ordering::Relaxed)
+    }
+
     fn put(&self, files: &[(String, Bytes)]) -> Result<()> {
         let (client, saved) = (self.client()?, Mutex::new(BTreeSet::new()));
         let unsaved = || files.iter().filter(|(name, _)| !locked(&saved).contains(name));
@@ -392,14 +419,32 @@ impl Store for Bucket {
     }
 
     fn list(&self, dir: &str) -> Result<Vec<String>> {
-        let (client, path) = (self.client()?, self.path(dir));
-        let found = self.runtime.block_on(self.patience.persist(async || {
-            let list = client.s3.list_with_delimiter(Some(&path));
-            self.complete(Kind::Other, MOST_LISTED * LISTED_BYTES, "s3:ListBucket", list).await
-        }))?;
-        // A console's "create folder" saves an empty object with the folder's own name.
-        let files = found.objects.iter().filter(|object| object.location != path);
-        Ok(files.filter_map(|object| Some(format!("{dir}/{}", object.location.filename()?))).collect())
+        Ok(self.list_stamps(dir)?.into_iter().map(|(name, _)| name).collect())
+    }
+
+    fn list_stamps(&self, dir: &str) -> Result<Vec<(String, Stamp)>> {
+        let (client, path, mut page_token, mut files) = (self.client()?, self.path(dir), None, Vec::new());
+        let prefix = (!path.as_ref().is_empty()).then(|| format!("{path}/"));
+        for _ in 0..MOST_PAGES {
+            let options = PaginatedListOptions { delimiter: Some("/".into()), page_token, ..Default::default() };
+            let page = self.runtime.block_on(self.patience.persist(async || {
+                let page = client.s3.list_paginated(prefix.as_deref(), options.clone());
+                self.complete(Kind::Other, PAGE_OBJECTS * LISTED_BYTES, "s3:ListBucket", page).await
+            }))?;
+            // A console's "create folder" saves an empty object with the folder's own name.
+            files.extend(page.result.objects.into_iter().filter(|object| object.location != path).filter_map(
+                |object| {
+                    let stamp =
+                        Stamp { modified: Some(object.last_modified.into()), len: object.size, tag: object.e_tag };
+                    Some((format!("{dir}/{}", object.location.filename()?), stamp))
+                },
+            ));
+            page_token = page.page_token.filter(|token| !token.is_empty());
+            if page_token.is_none() {
+                return Ok(files);
+            }
+        }
+        Err(self.unavailable(format!("its listing of {dir:?} has over {MOST_PAGES} pages")))
     }
 
     fn remove(&self, names: &[String]) -> Result<()> {

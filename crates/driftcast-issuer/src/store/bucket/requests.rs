@@ -3,8 +3,8 @@
 use std::io;
 use std::time::Duration;
 
-use futures_util::FutureExt;
 use futures_util::future::select_ok;
+use futures_util::{FutureExt, StreamExt};
 use http::{Method, header};
 use object_store::ClientConfigKey::{self, *};
 use object_store::ClientOptions;
@@ -18,6 +18,8 @@ use crate::Moment;
 
 /// How long an answer may take to begin. An operator with a revocation must soon learn that the store is out.
 pub const ANSWER_LIMIT: Duration = Duration::from_secs(10);
+/// How long a transfer may show no sign of life. On a slow link its next bytes queue behind others.
+pub const SILENCE_LIMIT: Duration = Duration::from_secs(15);
 pub const NO_ANSWER: &str = "no answer in time";
 
 /// An HTTP client that shows each answer's date to the clock.
@@ -91,7 +93,10 @@ impl HttpService for Requests {
             return Ok(answer);
         }
         let (head, body) = answer.into_parts();
-        let body = body.bytes().await?;
+        let (mut pieces, mut body) = (body.bytes_stream(), Vec::new());
+        while let Some(piece) = timeout(SILENCE_LIMIT, pieces.next()).await.map_err(|_| failure(NO_ANSWER.into()))? {
+            body.extend_from_slice(&piece?);
+        }
         Ok(HttpResponse::from_parts(head, listing::without_odd_keys(&body).map_or(body, Into::into).into()))
     }
 }

@@ -4,7 +4,7 @@ mod blocks;
 mod places;
 mod routes;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::net::{SocketAddr, TcpListener};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use driftcast_core::Bytes;
 use driftcast_core::mirror::Head;
+use driftcast_issuer::store::Stamp;
 use driftcast_store::locked;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -133,37 +134,41 @@ async fn converse(stream: TcpStream, shelf: Arc<Shelf>, place: &Place) -> Result
 
 impl Site for Served {
     /// A block whose payload the node has let go cannot be minted any more.
-    fn list(&mut self) -> Result<BTreeSet<String>> {
+    fn list(&self) -> Result<BTreeMap<String, Stamp>> {
         let mut files = locked(&self.shelf.files).clone();
         let lost = files.extract_if(.., |_, file| matches!(file, File::Block(block) if !block.is_stored()));
         self.remove(&lost.map(|(path, _)| path).collect::<Vec<_>>())?;
-        Ok(files.into_keys().collect())
+        Ok(files.into_keys().map(|path| (path, Stamp::default())).collect())
     }
 
-    fn head(&mut self) -> Result<Option<Bytes>> {
+    fn is_in_memory(&self) -> bool {
+        true
+    }
+
+    fn head(&self) -> Result<Option<Bytes>> {
         Ok(self.shelf.head.borrow().as_ref().map(|(_, bytes)| bytes.clone()))
     }
 
-    fn swap_head(&mut self, new: Bytes) -> Result<bool> {
+    fn swap_head(&self, new: Bytes) -> Result<bool> {
         self.shelf.head.send_replace(Some((Head::tag(&new), new)));
         Ok(true)
     }
 
-    fn get(&mut self, path: &str, _: usize) -> Result<Option<Bytes>> {
+    fn get(&self, path: &str, _: usize) -> Result<Option<Bytes>> {
         Ok(if let Some(File::Small(bytes)) = locked(&self.shelf.files).get(path) { Some(bytes.clone()) } else { None })
     }
 
-    fn put(&mut self, path: &str, bytes: Bytes) -> Result<()> {
+    fn put(&self, path: &str, bytes: Bytes) -> Result<()> {
         locked(&self.shelf.files).insert(path.into(), File::Small(bytes));
         Ok(())
     }
 
-    fn put_block(&mut self, block: Block) -> Result<u64> {
+    fn put_block(&self, block: Block) -> Result<()> {
         locked(&self.shelf.files).insert(block.file.path(), File::Block(block));
-        Ok(0)
+        Ok(())
     }
 
-    fn remove(&mut self, paths: &[String]) -> Result<()> {
+    fn remove(&self, paths: &[String]) -> Result<()> {
         let mut files = locked(&self.shelf.files);
         paths.iter().for_each(|path| drop(files.remove(path)));
         Ok(())
