@@ -65,13 +65,13 @@ takes the symbols through the same check. The link checks them first, on its own
 hyper was chosen over reqwest and ureq because the link needs the socket: to bill TLS and a proxy's handshake, and to drop a long poll
 whose address is gone. Status counted 3.1 MB for the month in which nftables did, and 28.3 for 25.9 on static files.
 
-Redirects are not followed. To follow one would let a mirror aim a truck's requests at its own local services.
+Redirects to another server or another file are not followed. That would let a mirror aim a truck's requests at its own local services.
 
 ## A wrong clock
 
 To ignore a certificate's dates would accept a key that leaked years ago. To go by the truck's clock would deny a revocation to a truck
 in 1970. The issuer's last signed time is a lower bound that nobody can forge, so a certificate passes if it holds by the clock, or at
-any time from that bound on. An issuer's clock can be fast too, so [that bound alone refuses](bugs/fast-heartbeat-locks-clockless-truck-out-of-tls.md) only where a secret is at stake.
+any time from that bound on. An issuer's clock can be fast too, so [that bound alone refuses](bugs/fast-heartbeat-locks-clockless-truck-out-of-tls.md) only to send a secret.
 
 ## A full server
 

@@ -5,5 +5,8 @@ Script: `spent_truck_stays_with_a_stale_mirror`.
 - **Found by** the model that fixed [the same fault without a budget](truck-stays-with-a-stale-static-mirror.md).
 - **How it showed.** A truck with `budget=500kB` had spent its routine share when its mirror's writer died. It lacked a revocation after ten minutes.
 - **Cause.** Only `heartbeats` shows staleness, and `Poller::turn` fetches it only while routine data is paid for, or the node awaits one.
-- **Fix.** None tried. Upkeep pays for about one request in seven minutes at that budget, so checks would have to come from the probes.
-  Once those ran out, each check would delay a poll of a healthy mirror.
+- **Fix, in part.** Upkeep now pays for the check too, if the name has several addresses and it has paid for this turn within four minutes. That takes a budget of about 1 MB (computed).
+  `spent_truck_with_upkeep_stays_with_a_stale_mirror` has 2 MB.
+- **What remains.** At 500 kB, upkeep pays for one request in seven minutes. A heartbeat and a poll every four minutes are 360 times 1.2 kB, or 86% of that budget, so they would have to come before all routine data.
+- **Not chosen.** To change address at every poll needs two polls, which is fourteen minutes, and a new connection for each. To fetch the heartbeats in place of the head
+  misses a delegate's revocation, if the delegate runs no daemon.

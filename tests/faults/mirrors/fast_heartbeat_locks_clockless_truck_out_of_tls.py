@@ -14,14 +14,14 @@ def truck(name, clock):
     return start(f"device run {name} --trust trust.json --link=https://127.0.0.1:8443/mirror?ca=mirror.pem&poll=1s{OPTIONS}", clock)
 
 
-# Another script runs this one with more options for the link.
-OPTIONS = globals().get("OPTIONS", "")
+# Other scripts run this one with more options for the link, and with rules for the server.
+OPTIONS, GUARD = globals().get("OPTIONS", ""), globals().get("GUARD", "")
 UNSET = 946_684_800 - int(time.time())
 must("issuer init A --stamp-bits 8")
 shutil.copy("A/trust.json", ".")
 publish("A", "allow all")
 certificate()
-nginx(8443, f"server {{ listen 127.0.0.1:8443 ssl; ssl_certificate mirror.pem; ssl_certificate_key mirror.key; root {DIR}; }}")
+nginx(8443, f"server {{ listen 127.0.0.1:8443 ssl; ssl_certificate mirror.pem; ssl_certificate_key mirror.key; root {DIR}; {GUARD} }}")
 issuer = start("issuer run A --mirror mirror", 86_400 * (2 if CONTROL else 730))
 need(until(lambda: len(read("mirror/heartbeats") or b"") > 50 and read("mirror/head"), 60), "no mirror")
 must("device init truck --trust trust.json")

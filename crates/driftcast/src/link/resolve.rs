@@ -44,7 +44,7 @@ impl Name {
 
     /// About what a carrier bills for one lookup.
     pub fn lookup_bytes(&self) -> usize {
-        MESSAGES * (MESSAGE_BYTES + self.text.len())
+        lookup_bytes(&self.text)
     }
 
     /// Keeps a local name up to date, and returns whether its addresses have changed.
@@ -82,6 +82,18 @@ impl Name {
             waker.ask_for_maintenance();
         });
     }
+}
+
+/// About what a carrier bills for one lookup of `name`.
+pub fn lookup_bytes(name: &str) -> usize {
+    MESSAGES * (MESSAGE_BYTES + name.len())
+}
+
+/// Under how many more domains the C library looks for a name that it has not found.
+pub fn search_domains() -> usize {
+    let settings = std::fs::read_to_string("/etc/resolv.conf").unwrap_or_default();
+    let last = settings.lines().rfind(|line| line.starts_with("search") || line.starts_with("domain"));
+    last.map_or(0, |line| line.split_whitespace().skip(1).filter(|domain| *domain != ".").count())
 }
 
 /// Blocks, and returns nothing on failure. The C library also resolves `[fe80::1%wlan0]:7400`.

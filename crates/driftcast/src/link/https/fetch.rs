@@ -11,12 +11,12 @@ use driftcast_core::Uptime;
 use driftcast_core::mirror::{BlockReader, Head, StatementFile};
 use driftcast_core::node::{Allowance, MirrorState, Order, Traffic};
 use driftcast_core::payload::PayloadId;
-use hyper::StatusCode;
 use hyper::header::{HeaderValue, RANGE};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::client::{Refusal, Reply};
+use super::answer::{Refusal, Span, span};
+use super::client::Reply;
 use super::session::{Session, Topic, jittered};
 use crate::link::Wiring;
 use crate::link::budget::AWAITS_REFILL;
@@ -109,6 +109,7 @@ pub async fn run(session: &Session) -> Infallible {
         let mut progress = Arc::new(Progress::new(head, since));
         let (mut look, mut retry) = (FIRST_LOOK, FIRST_RETRY);
         while !heads.has_changed().unwrap_or(true) {
+            session.client.rest().await;
             // Polls do not wait for the rate, so that news is never behind a transfer. This pays for them.
             let pause_us = session.ask(|wiring| wiring.free_at().since(wiring.now.uptime)).await;
             if pause_us > FIRST_LOOK.as_micros() as u64 {
@@ -143,7 +144,7 @@ async fn overtaken(session: &Session, mut heads: watch::Receiver<Option<Arc<Head
         let head = heads.borrow_and_update().clone().expect("only heads are sent");
         let next = |wiring: &mut Wiring| Progress::new(head, wiring.now.uptime).next_work(wiring, FIRST_RANGE_BYTES, 0);
         let is_urgent = session.ask(next).await.work.is_some_and(|work| work.traffic() == Traffic::Urgent);
-        if is_urgent && !session.client.tally.is_urgent.load(Ordering::Relaxed) {
+        if is_urgent && !session.client.route.tally.is_urgent.load(Ordering::Relaxed) {
             return;
         }
     }
@@ -181,7 +182,7 @@ impl Fetcher<'_> {
             Work::Symbols(order) => (Item::Payload(order.reader.file().spec.id), order.reader.file().path()),
         };
         let traffic = work.traffic();
-        session.client.tally.is_urgent.store(traffic == Traffic::Urgent, Ordering::Relaxed);
+        session.client.route.tally.is_urgent.store(traffic == Traffic::Urgent, Ordering::Relaxed);
         let mut is_news = false;
         let outcome = match work {
             Work::Statement(file, _) => self.statement(&progress.head, file).await.map(|is_new| is_news = is_new),
@@ -189,7 +190,7 @@ impl Fetcher<'_> {
         };
         // This has the last bytes billed for what they were.
         session.ask(|_| ()).await;
-        session.client.tally.is_urgent.store(false, Ordering::Relaxed);
+        session.client.route.tally.is_urgent.store(false, Ordering::Relaxed);
 
         let progress = Arc::make_mut(progress);
         let is_urgent = traffic == Traffic::Urgent;
@@ -215,7 +216,7 @@ impl Fetcher<'_> {
         }
         session.note(Topic::Fetch, Some(format!("cannot get {path}: {error:#}")));
         if setback.failures >= REFUSALS {
-            session.judge_server().await;
+            session.judge_server();
         }
         Some(true)
     }
@@ -246,12 +247,28 @@ impl Fetcher<'_> {
             bail!(unpaid);
         }
         let mut reply = self.session.client.get(&file.path(), Some(range), Duration::ZERO).await?;
-        let is_ranged = reply.response.status() == StatusCode::PARTIAL_CONTENT;
-        if !is_ranged {
+        let mut given = span(&reply.response, &bytes, file.file_bytes());
+        if given == Span::Useless {
+            drop(reply);
+            (reply, given) = (self.session.client.get(&file.path(), None, Duration::ZERO).await?, Span::Whole);
+        }
+        let (is_ranged, given) =
+            if let Span::Part(part) = given { (true, part) } else { (false, 0..file.file_bytes()) };
+        if given.start == 0 {
             reader = BlockReader::new(file);
         }
-        let body_bytes = if is_ranged { asked_bytes } else { file.file_bytes() };
-        let mut body = Body { reader, traffic, pending: Vec::new(), left_bytes: body_bytes, began: Instant::now() };
+        let early_bytes = if given.start == 0 { 0 } else { bytes.start - given.start };
+        let (body_bytes, began) = (given.end - given.start, Instant::now());
+        let least_bytes = 2 * (bytes.start - given.start);
+        let mut body = Body {
+            reader,
+            traffic,
+            pending: Vec::new(),
+            early_bytes,
+            left_bytes: body_bytes,
+            cut_from_bytes: body_bytes.saturating_sub(least_bytes),
+            began,
+        };
         let is_unpaid = !is_ranged && !is_whole_paid;
         if is_unpaid {
             // A login page says nothing of ranges.
@@ -285,7 +302,8 @@ impl Fetcher<'_> {
             ensure!(!is_forged, Refusal(FORGED.into()));
             ensure!(!is_too_long, "the answer goes on past what was asked for");
             // The path has slowed, and a shorter range will leave room for what is urgent.
-            let is_overdue = is_ranged && body.began.elapsed() > 3 * RANGE_TIME && new > 0;
+            let is_overdue =
+                is_ranged && body.began.elapsed() > 3 * RANGE_TIME && new > 0 && body.left_bytes <= body.cut_from_bytes;
             if (!wants_more || is_overdue) && body.left_bytes > CONNECTION_BYTES {
                 return Ok(());
             }
@@ -301,7 +319,11 @@ struct Body {
     traffic: Traffic,
     /// The start of the next record.
     pending: Vec<u8>,
+    /// How many bytes have yet to come before the first record, in a range that the server has widened.
+    early_bytes: u64,
     left_bytes: u64,
+    /// A slow answer is given up only once no more than this is left, so that each brings at least as much as it repeats.
+    cut_from_bytes: u64,
     began: Instant,
 }
 
@@ -321,6 +343,8 @@ impl Body {
     fn check(&mut self, bytes: &[u8]) -> (Vec<Vec<u8>>, bool) {
         let expected = &bytes[..bytes.len().min(self.left_bytes as usize)];
         self.left_bytes -= expected.len() as u64;
+        let (early, expected) = expected.split_at(expected.len().min(self.early_bytes as usize));
+        self.early_bytes -= early.len() as u64;
         self.pending.extend_from_slice(expected);
         let (mut rest, mut is_forged) = (&self.pending[..], false);
         let checked = std::iter::from_fn(|| self.reader.take(&mut rest));

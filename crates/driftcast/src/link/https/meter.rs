@@ -3,23 +3,18 @@
 use std::io;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::pin::Pin;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::AtomicUsize;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use driftcast_core::node::Traffic;
-use hyper::Uri;
-use hyper_util::client::legacy::connect::{Connected, Connection, HttpConnector};
-use hyper_util::rt::TokioIo;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
-use tower_service::Service;
+use tokio::net::{TcpSocket, TcpStream};
 
-use super::addresses::Addresses;
-use super::intake::{ANSWER_LIMIT, Intake};
+use super::intake::Intake;
 
 /// The data in one packet, on the usual cellular path.
 const SEGMENT_BYTES: usize = 1_360;
@@ -46,6 +41,14 @@ impl Probes {
     /// Prompt probes take a twentieth of this. A smaller budget needs its upkeep for the polls themselves.
     const AMPLE_BUDGET_BYTES: u64 = 2_000_000;
 
+    /// Linux sends no probe while data waits for an acknowledgement, so that wait gets the same limit as the probes have.
+    fn apply(self, socket: SockRef<'_>) -> io::Result<()> {
+        let Self { gap, retries: (interval, count) } = self;
+        socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(gap).with_interval(interval).with_retries(count))?;
+        // An emulator may lack the option, and the request's own limit still holds.
+        socket.set_tcp_user_timeout(Some(gap + interval * count)).or(Ok(()))
+    }
+
     pub fn within(budget_bytes: Option<u64>) -> Self {
         if budget_bytes.is_some_and(|bytes| bytes < Self::AMPLE_BUDGET_BYTES) { Self::THRIFTY } else { Self::PROMPT }
     }
@@ -61,6 +64,10 @@ pub struct Tally {
 }
 
 impl Tally {
+    pub fn add_both_ways(&self, bytes: usize) {
+        [&self.sent, &self.received].iter().for_each(|count| _ = count.fetch_add(bytes, Relaxed));
+    }
+
     /// What was sent and received since the last call, if anything.
     pub fn take(&self) -> Option<(usize, usize, Traffic)> {
         let (sent, received) = (self.sent.swap(0, Relaxed), self.received.swap(0, Relaxed));
@@ -69,80 +76,54 @@ impl Tally {
     }
 }
 
-/// Opens one counted connection.
-#[derive(Clone)]
-pub struct Dialer {
-    tally: Arc<Tally>,
-    /// About how much the server can send that is never read, if that is limited.
-    window_bytes: Option<usize>,
-    probes: Probes,
-    /// Its own address and its peer's, once it is open.
-    ends: Arc<OnceLock<(IpAddr, SocketAddr)>>,
-    addresses: Addresses,
-    pub intake: Arc<Intake>,
+/// A connection's own address and its peer's.
+#[derive(Clone, Copy)]
+pub struct Ends {
+    own: IpAddr,
+    pub peer: SocketAddr,
 }
 
-impl Dialer {
-    pub fn new(tally: Arc<Tally>, addresses: Addresses, window_bytes: Option<usize>, probes: Probes) -> Self {
-        Self { tally, window_bytes, probes, ends: Arc::default(), addresses, intake: Arc::default() }
-    }
-
-    pub fn peer(&self) -> Option<IpAddr> {
-        self.ends.get().map(|(_, peer)| peer.ip())
-    }
-
+impl Ends {
     /// Whether packets to the peer would no longer leave from the connection's address. It sends nothing.
     pub fn has_moved(&self) -> bool {
-        self.ends.get().is_some_and(|(own, peer)| {
-            let any = if own.is_ipv4() { IpAddr::from([0u8; 4]) } else { IpAddr::from([0u8; 16]) };
-            let chosen = UdpSocket::bind((any, 0)).map(|probe| probe.connect(peer).and_then(|()| probe.local_addr()));
-            chosen.is_ok_and(|chosen| !chosen.is_ok_and(|chosen| chosen.ip() == *own))
-        })
-    }
-}
-
-impl Service<Uri> for Dialer {
-    type Response = TokioIo<Metered>;
-    type Error = anyhow::Error;
-    type Future = Pin<Box<dyn Future<Output = anyhow::Result<Self::Response>> + Send>>;
-
-    fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<anyhow::Result<()>> {
-        Poll::Ready(Ok(()))
-    }
-
-    fn call(&mut self, uri: Uri) -> Self::Future {
-        let Self { tally, window_bytes, probes, ends, addresses, intake } = self.clone();
-        let mut connector = HttpConnector::new_with_resolver(addresses);
-        connector.enforce_http(false);
-        connector.set_nodelay(true);
-        connector.set_recv_buffer_size(window_bytes);
-        connector.set_keepalive(Some(probes.gap));
-        connector.set_keepalive_interval(Some(probes.retries.0));
-        connector.set_keepalive_retries(Some(probes.retries.1));
-        // It is shared out among a name's addresses, so one that is silent does not keep the others from being tried.
-        connector.set_connect_timeout(Some(ANSWER_LIMIT));
-        Box::pin(async move {
-            tally.sent.fetch_add(HANDSHAKE_PACKETS * IPV4_HEADER_BYTES, Relaxed);
-            let stream = connector.call(uri).await?.into_inner();
-            let (own, peer) = (stream.local_addr()?.ip(), stream.peer_addr()?);
-            let header_bytes = if own.is_ipv4() { IPV4_HEADER_BYTES } else { IPV6_HEADER_BYTES };
-            tally.received.fetch_add(HANDSHAKE_PACKETS * header_bytes, Relaxed);
-            ends.get_or_init(|| (own, peer));
-            Ok(TokioIo::new(Metered { stream, tally, intake, header_bytes, probes, read_at: Instant::now() }))
-        })
+        let any = if self.own.is_ipv4() { IpAddr::from([0u8; 4]) } else { IpAddr::from([0u8; 16]) };
+        let chosen = UdpSocket::bind((any, 0)).map(|probe| probe.connect(self.peer).and_then(|()| probe.local_addr()));
+        chosen.is_ok_and(|chosen| !chosen.is_ok_and(|chosen| chosen.ip() == self.own))
     }
 }
 
 pub struct Metered {
     stream: TcpStream,
     tally: Arc<Tally>,
-    intake: Arc<Intake>,
+    pub intake: Arc<Intake>,
+    pub ends: Ends,
     header_bytes: usize,
     probes: Probes,
     read_at: Instant,
 }
 
+fn header_bytes(peer: SocketAddr) -> usize {
+    if peer.is_ipv4() { IPV4_HEADER_BYTES } else { IPV6_HEADER_BYTES }
+}
+
 impl Metered {
+    /// One try at one address, which is billed whether or not it is answered.
+    pub async fn connect(peer: SocketAddr, window_bytes: Option<usize>, tally: Arc<Tally>) -> io::Result<TcpStream> {
+        let socket = if peer.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        window_bytes.map(|bytes| socket.set_recv_buffer_size(bytes as u32)).transpose()?;
+        tally.sent.fetch_add(HANDSHAKE_PACKETS * header_bytes(peer), Relaxed);
+        socket.connect(peer).await
+    }
+
+    pub fn new(stream: TcpStream, tally: Arc<Tally>, probes: Probes) -> io::Result<Self> {
+        stream.set_nodelay(true)?;
+        probes.apply(SockRef::from(&stream))?;
+        let ends = Ends { own: stream.local_addr()?.ip(), peer: stream.peer_addr()? };
+        let header_bytes = header_bytes(ends.peer);
+        tally.received.fetch_add(HANDSHAKE_PACKETS * header_bytes, Relaxed);
+        Ok(Self { stream, tally, intake: Arc::default(), ends, header_bytes, probes, read_at: Instant::now() })
+    }
+
     /// Counts data that goes one way, and an acknowledgement of every second packet, which comes `back`.
     fn count(&self, bytes: usize, forth: &AtomicUsize, back: &AtomicUsize) {
         let packets = bytes.div_ceil(SEGMENT_BYTES);
@@ -159,12 +140,6 @@ impl Drop for Metered {
     }
 }
 
-impl Connection for Metered {
-    fn connected(&self) -> Connected {
-        Connected::new()
-    }
-}
-
 impl AsyncRead for Metered {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
         let before = buffer.filled().len();
@@ -172,7 +147,7 @@ impl AsyncRead for Metered {
         self.count(buffer.filled().len() - before, &self.tally.received, &self.tally.sent);
         let idle = std::mem::replace(&mut self.read_at, Instant::now()).elapsed();
         let probe_bytes = idle.div_duration_f64(self.probes.gap) as usize * self.header_bytes;
-        [&self.tally.sent, &self.tally.received].iter().for_each(|bytes| _ = bytes.fetch_add(probe_bytes, Relaxed));
+        self.tally.add_both_ways(probe_bytes);
         Poll::Ready(self.intake.add(buffer.filled().len() - before))
     }
 }

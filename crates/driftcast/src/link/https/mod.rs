@@ -4,12 +4,14 @@
 //! `fetch` gets what the node's plan wants. They reach the node by questions, which the transport answers between frames.
 
 mod addresses;
+mod answer;
 mod client;
 mod fetch;
 mod intake;
 mod meter;
 mod once;
 mod poll;
+mod route;
 mod session;
 mod source;
 mod tls;
@@ -26,8 +28,8 @@ use driftcast_core::node::{LinkId, Traffic};
 use driftcast_store::locked;
 use tokio::sync::watch;
 
+pub(crate) use self::answer::Refusal;
 use self::client::Client;
-pub(crate) use self::client::Refusal;
 use self::meter::Tally;
 use self::session::{Health, Question, Session};
 pub use self::source::Source;
@@ -59,13 +61,14 @@ impl Https {
         let ((asker, questions), (network, mut changes)) = (channel(), watch::channel(0));
         let session =
             Session::new(source.clone(), Client::new(source, budget_bytes, changes.clone())?, asker, waker.clone());
-        let (health, tally, head) = (session.health.clone(), session.client.tally.clone(), session.head.subscribe());
+        let (health, tally, head) =
+            (session.health.clone(), session.client.route.tally.clone(), session.head.subscribe());
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let run = async move {
             tokio::select! {
                 _ = poll::run(&session) => {}
                 _ = fetch::run(&session) => {}
-                () = async { while changes.changed().await.is_ok() {} } => {}
+                () = async { while changes.changed().await.is_ok() { session.client.route.addresses.expire() } } => {}
             }
         };
         std::thread::Builder::new().name("https".into()).spawn(move || runtime.block_on(run))?;

@@ -17,6 +17,7 @@ use hyper::StatusCode;
 use hyper::header::{ETAG, HeaderValue, IF_NONE_MATCH};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use super::answer::Withheld;
 use super::client::Reply;
 use super::session::{Session, Topic, jittered};
 use crate::link::Wiring;
@@ -96,11 +97,12 @@ pub async fn run(session: &Session) -> Infallible {
         lacked,
         cuts,
     };
-    let (mut network, mut retry) = (session.client.network.clone(), None::<Duration>);
+    let (mut network, mut retry) = (session.client.route.network.clone(), None::<Duration>);
     loop {
+        session.client.rest().await;
         network.mark_unchanged();
         session.note(Topic::Roots, session.client.renew_roots().err().map(|error| format!("{error:#}")));
-        if session.judge_server().await && session.has_problem(Topic::Heartbeats) {
+        if session.judge_server() && session.has_problem(Topic::Heartbeats) {
             // The next server is judged by its own.
             poller.heartbeats_at = None;
         }
@@ -111,6 +113,10 @@ pub async fn run(session: &Session) -> Infallible {
         };
         locked(&session.health).is_up = false;
         session.note(Topic::Head, Some(format!("{error:#}")));
+        if error.is::<Withheld>() {
+            // The signed time may be wrong, and a mirror may give its correction without the secret.
+            poller.fetch_heartbeats().await;
+        }
         let pause = retry.insert(retry.map_or(FIRST_RETRY, |last| 2 * last).min(session.source.poll));
         let sooner = async {
             sleep(FIRST_RETRY).await;
@@ -127,18 +133,26 @@ impl Poller<'_> {
         // Only the head tells of a revocation, so a poll that gave its turn to heartbeats does not wait for another.
         let overdue_at = Instant::now() + if self.heartbeat_turns > 0 { Duration::ZERO } else { OVERDUE };
         let is_paid = move |wiring: &mut Wiring| may_poll(wiring, Instant::now() >= overdue_at, !may_wait);
+        let asked_at = Instant::now();
         while !session.ask(is_paid).await {
             sleep(CACHED).await;
         }
+        // A spent budget's upkeep also pays for finding a stale server, if it is quick enough to pay for polls besides.
+        let can_check = session.client.has_choice() && asked_at.elapsed() < SPOT_CHECK;
         let awaits = session.ask(|wiring| is_heartbeat_awaited(wiring)).await;
-        let confirm = if awaits || self.have_heartbeats_failed { source.hurried_confirm() } else { source.confirm };
-        let confirm = if session.client.has_choice() { confirm.min(SPOT_CHECK) } else { confirm };
+        let confirm =
+            if awaits || self.have_heartbeats_failed { source.hurried_confirm() } else { source.usual_confirm() };
+        // Static files may have a cache or a load balancer in front, whose other side is sound.
+        let can_spare = !self.holds && source.confirm.is_none() && session.ask(|wiring| wiring.meter().is_none()).await;
+        let confirm = if can_spare || session.client.has_choice() { confirm.min(SPOT_CHECK) } else { confirm };
         // An unanswered poll lasts as long as it asked to be held, so a server that has held none is asked for little.
         let wait = source.wait.min(if self.holds { confirm } else { confirm.min(HELD) });
         let may_put_off_poll = self.heartbeat_turns <= u32::from(self.heartbeats_at.is_none());
         if may_wait && self.tag.is_some() && may_put_off_poll {
             let is_due = |at: Instant| is_heartbeat_due(at.elapsed(), confirm, source.poll, self.holds.then_some(wait));
-            if self.heartbeats_at.is_none_or(is_due) && (awaits || session.allowance().await.ordinary_bytes > 0) {
+            if self.heartbeats_at.is_none_or(is_due)
+                && (awaits || can_check || session.allowance().await.ordinary_bytes > 0)
+            {
                 self.heartbeat_turns += 1;
                 self.fetch_heartbeats().await;
                 return Ok(());
@@ -174,7 +188,12 @@ impl Poller<'_> {
         }
         // Where polls are not held, a burst would only cost bytes.
         let burst = if self.holds { source.poll * BURST } else { Duration::ZERO };
-        sleep_until(self.paid_at.checked_sub(burst).unwrap_or(began)).await;
+        tokio::select! {
+            biased;
+            () = sleep_until(self.paid_at.checked_sub(burst).unwrap_or(began)) => {}
+            // Moves have their own pace, so the number of bad addresses does not multiply this pause.
+            () = session.is_time_to_leave() => self.paid_at = Instant::now(),
+        }
         Ok(())
     }
 
@@ -293,10 +312,14 @@ fn is_heartbeat_awaited(wiring: &Wiring) -> bool {
 /// peer can make polls more frequent.
 async fn overtaken(session: &Session) {
     sleep(session.source.hurried_confirm()).await;
-    let should_leave =
-        || session.needs_other_head() && session.client.has_choice() && session.client.addresses.may_move();
-    while !should_leave() && !session.ask(|wiring| is_heartbeat_awaited(wiring)).await {
-        sleep(CACHED).await;
+    let is_awaited = async {
+        while !session.ask(|wiring| is_heartbeat_awaited(wiring)).await {
+            sleep(CACHED).await;
+        }
+    };
+    tokio::select! {
+        () = is_awaited => {}
+        () = session.is_time_to_leave() => {}
     }
 }
 

@@ -16,6 +16,8 @@ use super::client::Client;
 use crate::host::Waker;
 use crate::link::{PROBLEM_SEPARATOR, Wiring};
 
+const LOOK: Duration = Duration::from_secs(2);
+
 pub type Question = Box<dyn FnOnce(&mut Wiring) + Send>;
 
 /// What status says of the link.
@@ -84,16 +86,19 @@ impl Session {
     }
 
     /// Looks for another server while this one fails or is stale, and says whether it has left this one.
-    pub async fn judge_server(&self) -> bool {
-        if self.needs_other_head() || self.has_problem(Topic::Head) || self.has_problem(Topic::Fetch) {
-            return self.client.move_on().await;
+    pub fn judge_server(&self) -> bool {
+        self.client.judge(self.needs_other_head() || self.has_problem(Topic::Head) || self.has_problem(Topic::Fetch))
+    }
+
+    /// Ends once the server should be left for what it lacks, there is another to go to, and a move is due.
+    pub async fn is_time_to_leave(&self) {
+        while !(self.needs_other_head() && self.client.has_choice() && self.client.route.addresses.may_move()) {
+            tokio::time::sleep(LOOK).await;
         }
-        self.client.addresses.settle();
-        false
     }
 
     /// Whether the server answers, but does not offer what it should. Only a poll of another can then help.
-    pub fn needs_other_head(&self) -> bool {
+    fn needs_other_head(&self) -> bool {
         [Topic::Behind, Topic::Heartbeats, Topic::Withheld].into_iter().any(|topic| self.has_problem(topic))
     }
 

@@ -9,6 +9,7 @@ use hyper::Uri;
 use crate::link::options::Options;
 
 const LONGEST: Duration = Duration::from_secs(86_400);
+const USUAL_CONFIRM: Duration = Duration::from_secs(900);
 const SHORTEST: Duration = Duration::from_secs(1);
 
 /// A mirror, and how to watch it.
@@ -20,8 +21,8 @@ pub struct Source {
     pub(super) poll: Duration,
     /// How long a server is asked to hold a poll.
     pub(super) wait: Duration,
-    /// The longest time without a heartbeat.
-    pub(super) confirm: Duration,
+    /// The longest time without a heartbeat, if it is not left to the link.
+    pub(super) confirm: Option<Duration>,
     /// The only roots to trust, in place of the system's.
     pub(super) ca: Option<PathBuf>,
     pub(super) token: Option<PathBuf>,
@@ -40,7 +41,8 @@ impl Source {
         let mut period = |key, usual_s| {
             anyhow::Ok(options.duration(key, SHORTEST..=LONGEST)?.unwrap_or(Duration::from_secs(usual_s)))
         };
-        let (poll, wait, confirm) = (period("poll", 60)?, period("wait", 600)?, period("confirm", 900)?);
+        let (poll, wait) = (period("poll", 60)?, period("wait", 600)?);
+        let confirm = options.duration("confirm", SHORTEST..=LONGEST)?;
         let mut file = |key| anyhow::Ok(options.one(key)?.map(|path| Path::new(dir.unwrap_or_default()).join(path)));
         let (ca, token) = (file("ca")?, file("token")?);
         ensure!(
@@ -50,8 +52,12 @@ impl Source {
         Ok(Self { url: url.trim_end_matches('/').into(), poll, wait, confirm, ca, token })
     }
 
+    pub(super) fn usual_confirm(&self) -> Duration {
+        self.confirm.unwrap_or(USUAL_CONFIRM)
+    }
+
     /// The longest time without a heartbeat while one is needed.
     pub(super) fn hurried_confirm(&self) -> Duration {
-        self.poll.min(self.confirm)
+        self.poll.min(self.usual_confirm())
     }
 }
