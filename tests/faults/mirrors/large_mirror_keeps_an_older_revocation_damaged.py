@@ -1,6 +1,5 @@
 """A mirror has the revocations of 22 classes, of 260 kB each. Something zeroes a file of one of the older ones, which a new truck needs.
-Right: the truck has it within ten minutes. With --control the file is the newest revocation's.
-It takes eleven minutes."""
+Right: the truck has it within ten minutes. With --control the file is the newest revocation's."""
 
 import os
 from pathlib import Path
