@@ -20,7 +20,8 @@ lost, archived, _ = (publish("A", rules(cls), cls=cls)["version"] for cls in ("m
 writer = start(f"issuer run A --mirror s3://fleet/m {link(7400)}")
 need(until(lambda: is_named(lost) and is_named(archived), 30), "the mirror was not written")
 stop(writer)
-door.rule = lambda method, key, refused=path_of(archived): 403 if (method, key) == ("GET", refused) else None
+refused = path_of(archived)
+door.rule = lambda method, key: 403 if (method, key) == ("GET", refused) else None
 if not CONTROL:
     del Door.objects[path_of(lost)]
 start(f"issuer run A --mirror s3://fleet/m {link(7400)}")
