@@ -42,6 +42,9 @@ struct Json {
     roots: Vec<String>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     newest: Vec<String>,
+    /// They have a key of their own, since 0.2.0 refuses the whole file if it cannot read a release in `newest`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    newest_of_lists: Vec<String>,
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     revocations: BTreeSet<u32>,
 }
@@ -62,11 +65,15 @@ impl TrustFile {
     /// The file's text.
     pub fn to_json(&self) -> String {
         let in_hex = |statement: &Statement| hex::encode(statement.to_bytes());
+        let releases = |are_lists: bool| {
+            self.newest.iter().filter(|it| it.is_list == are_lists).map(Release::statement).map(in_hex).collect()
+        };
         let json = Json {
             format: FORMAT,
             fleet: self.trust.fleet().to_string(),
             roots: self.trust.roots().iter().map(in_hex).collect(),
-            newest: self.newest.iter().map(Release::statement).map(in_hex).collect(),
+            newest: releases(false),
+            newest_of_lists: releases(true),
             revocations: self.revocations.clone(),
         };
         serde_json::to_string_pretty(&json).expect("strings always serialise") + "\n"
@@ -90,7 +97,12 @@ impl TrustFile {
         if trust.fleet().to_string() != json.fleet {
             return Err(TrustFileError::WrongFleet);
         }
-        let newest = json.newest.iter().map(|text| trust.verify_release(&parse(text)?)).collect::<Result<_, _>>();
+        let newest = json
+            .newest
+            .iter()
+            .chain(&json.newest_of_lists)
+            .map(|text| trust.verify_release(&parse(text)?))
+            .collect::<Result<_, _>>();
         let revocations = json.revocations.into_iter().filter(|epoch| (2..=trust.epoch()).contains(epoch)).collect();
         Ok(Self { newest: newest.map_err(TrustFileError::Release)?, trust, revocations })
     }
