@@ -5,6 +5,7 @@ pub mod fleet;
 pub mod harness;
 pub mod hostile;
 pub mod liar;
+pub mod lists;
 pub mod memo;
 pub mod record;
 pub mod report;

@@ -28,6 +28,8 @@ enum Command {
     Sim(driftcast_lab::sim::command::Args),
     /// Check safety and convergence in random small fleets, each drawn from a seed.
     Explore(driftcast_lab::explore::Args),
+    #[command(subcommand)]
+    Lists(driftcast_lab::lists::Command),
     Survey(driftcast_lab::survey::Args),
     Liar(driftcast_lab::liar::Args),
     Score(driftcast_lab::score::Args),
@@ -42,6 +44,7 @@ fn main() -> anyhow::Result<ExitCode> {
         Command::ImportOne(args) => driftcast_lab::starter::import_one::run(args).map(|()| ExitCode::SUCCESS),
         Command::Sim(args) => driftcast_lab::sim::command::run(args),
         Command::Explore(args) => driftcast_lab::explore::run(args),
+        Command::Lists(command) => driftcast_lab::lists::run(&command),
         Command::Survey(args) => driftcast_lab::survey::run(&args),
         Command::Liar(args) => driftcast_lab::liar::run(&args),
         Command::Score(args) => driftcast_lab::score::run(args),

@@ -10,6 +10,7 @@ mod hidden_liar_limits;
 mod hidden_liars;
 mod hidden_senders;
 mod histories;
+mod lists;
 mod open_bugs;
 mod patch_log;
 mod rollouts;

@@ -6,6 +6,7 @@ mod fleet;
 mod hooks;
 mod host;
 mod imports;
+mod lookups;
 mod opa;
 mod outside;
 mod rig;
