@@ -1,0 +1,327 @@
+#!/usr/bin/env python3
+"""Changes one list from many writers while machines fail, and records what they and the devices' readers are told.
+
+    unshare -nm python3 lists.py DRIFTCAST RECORD [--bucket] [--seed N] [--load SECONDS] [--faults a,b,...]
+    python3 lists_check.py RECORD
+
+Each id has a short story of additions and removals and is then left alone, so the end shows what became of every one.
+"""
+import argparse
+import contextlib
+import fcntl
+import glob
+import http.client
+import importlib
+import json
+import os
+import random
+import shutil
+import signal
+import struct
+import subprocess
+import sys
+import threading
+import time
+import traceback
+import urllib.parse
+
+ALL = 'kill,term,pause,cut,power,restore,floor,lose,outage,flaky,brestore,rotate,damage,nodata'
+ap = argparse.ArgumentParser()
+ap.add_argument('program'), ap.add_argument('record'), ap.add_argument('--bucket', action='store_true')
+ap.add_argument('--seed', type=int, default=1), ap.add_argument('--load', type=float, default=60), ap.add_argument('--faults', default=ALL)
+ap.add_argument('--writers', type=int, default=8), ap.add_argument('--stamp-bits', type=int, default=8), ap.add_argument('--ids', type=int, default=3000)
+ap.add_argument('--settle', type=float, default=600, help='how long devices may take to agree')
+A = ap.parse_args()
+RECORD, FAULTS, R, now = os.path.abspath(A.record), A.faults.split(','), random.Random(A.seed), time.time
+sys.path.insert(0, os.path.abspath(os.path.dirname(__file__) + '/../faults'))
+rig = importlib.import_module('rigs.bucket')  # which enters a temporary folder
+BATCH_S, out, writing, loading, reading = 4, open(RECORD, 'w', buffering=1), threading.Lock(), threading.Event(), threading.Event()
+
+
+def rec(kind, **fields):
+    with writing:
+        out.write(json.dumps(dict(k=kind, t1=now()) | fields) + '\n')
+
+
+def thread(work, *arguments):
+    def guarded():
+        try:
+            work(*arguments)
+        except Exception:
+            rec('trouble', text=traceback.format_exc())
+    (started := threading.Thread(target=guarded, daemon=True)).start()
+    return started
+
+
+def sh(line):
+    subprocess.run(line, shell=True, check=True)
+
+
+class Machine:
+    def __init__(s, name, kind, port, words):
+        s.name, s.kind, s.port, s.words, s.data = name, kind, port, words, f'{name}/data'
+        s.busy, s.commands, s.is_on, s.daemon = threading.Lock(), set(), True, None
+        sh(f'mkdir {name}; truncate -s 300M {name}.img; mkfs.ext4 -q -m0 {name}.img')
+        s.mount()
+        importlib.import_module('rigs.base').mounts.append(os.path.abspath(name))
+        s.door = rig.Door(name) if A.bucket and kind == 'issuer' else None
+
+    def mount(s):
+        sh(f'mount -o loop,data=writeback,noauto_da_alloc,commit=600,noatime {s.name}.img {s.name}')
+
+    def spawn(s, words, **streams):
+        return subprocess.Popen([rig.BIN, *words], env=rig.env([0, 0, s.name]), text=True, **streams)
+
+    def cli(s, *words, text=None):
+        """Returns the exit status, which is negative if the machine failed meanwhile, and both outputs."""
+        with writing:
+            if not s.is_on:
+                return -1, '', ''
+            s.commands.add(command := s.spawn(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE))
+        said, error = command.communicate(text, timeout=300)
+        s.commands.discard(command)
+        if 'panicked' in error:
+            rec('trouble', text=error)
+        return command.returncode if s.is_on else -1, said, error
+
+    def must(s, *words, text=None):
+        command = s.spawn(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+        said, error = command.communicate(text)
+        assert command.returncode == 0, (s.name, words, error)
+        return said
+
+    def ask(s, method, path, body=None, **headers):
+        connection = http.client.HTTPConnection('127.0.0.1', s.port, timeout=20)
+        try:
+            connection.request(method, path, body and json.dumps(body), {'Authorization': f'Bearer {TOKEN}'} | headers)
+            reply = connection.getresponse()
+            return reply.status, json.loads(reply.read())
+        except (OSError, http.client.HTTPException):
+            return 0, {}
+        finally:
+            connection.close()
+
+    def start(s):
+        s.is_on, log = True, open(f'{RECORD}.{s.name}.log', 'a')
+        s.daemon = s.spawn([s.kind, 'run', s.data, *s.words], stdout=log, stderr=log)
+        rig.procs.append(s.daemon)
+        assert rig.until(lambda: s.daemon.poll() is not None or s.ask('GET', '/lists/cards/x')[0], 120) is not True, f'{s.name} has not started'
+
+    def stop(s, how=signal.SIGKILL):
+        assert s.daemon.poll() is None, f'{s.name} has ended unasked'
+        s.daemon.send_signal(how), s.daemon.wait(120)
+
+    @contextlib.contextmanager
+    def off(s, loses_power=False):
+        with writing:
+            s.is_on = False
+        running = [s.daemon, *s.commands]
+        [one.send_signal(signal.SIGSTOP) for one in running]
+        if loses_power:  # ext4 drops all that was not synced
+            disk = os.open(s.name, os.O_RDONLY)
+            assert os.path.ismount(s.name) and os.major(os.fstat(disk).st_dev) == 7  # only ever this script's own image
+            fcntl.ioctl(disk, 0x8004587D, struct.pack('I', 2)), os.close(disk)
+        [one.kill() for one in running], [one.wait() for one in running]
+        if loses_power:
+            rig.until(lambda: not os.path.ismount(s.name) or not subprocess.run(['umount', s.name], stderr=subprocess.DEVNULL).returncode, 60)
+            s.mount()
+        yield
+        sh(f'sync -f {s.name}')
+        s.start()
+
+
+# ---- writers
+def path_of(one):
+    return '/lists/cards/' + urllib.parse.quote(one, safe='')
+
+
+def read_state(r):
+    m, t0 = r.choice(ISSUERS), now()
+    got = m.ask('GET', path_of('x'))[1]
+    return 'state' in got and dict(tag=got['state'], by=m.name, s0=t0, s1=now(), alone=got['only_here'])
+
+
+def change(r, ids, pace, state=None, removes=False):
+    """`fate` is done, refused or unknown. A removal without `state` leaves it to the command to read one."""
+    m, t0 = r.choice(ISSUERS), now()
+    if (removes and not state) or r.random() < .05:
+        words = ['list', 'remove' if removes else 'add', m.data, 'cards', '-', '--verbatim', f'--{pace}', '--json', *(['--if-match', state['tag']] if state else [])]
+        code, said, error = m.cli(*words, text='\n'.join(ids))
+        got, via = json.loads(said) if said.endswith('\n') else {'error': error[-400:]}, 'cli'
+        state = state or dict(by=m.name, s0=t0, s1=now(), alone=got.get('only_here'))
+    else:
+        headers, via = {'If-Match': f'"{state["tag"]}"'} if removes else {}, 'http'
+        if len(ids) == 1:
+            code, got = m.ask('DELETE' if removes else 'PUT', f'{path_of(ids[0])}?pace={pace}', **headers)
+        else:
+            code, got = m.ask('POST', f'/lists/cards?pace={pace}', {'remove' if removes else 'add': ids}, **headers)
+    fate = 'done' if 'state' in got else 'refused' if 400 <= code < 500 else 'unknown'
+    rec('remove' if removes else 'add', m=m.name, ids=ids, t0=t0, via=via, code=code, fate=fate, state=state if removes else None, got=got)
+
+
+def new_id(r):
+    return r.choice([lambda: r.randbytes(16).hex(), lambda: f'{r.randrange(10**16):016}', lambda: f'Bä/{r.randbytes(6).hex()} ?%#+x'])()
+
+
+def writer(r):
+    while loading.is_set():
+        if r.random() < .06:  # a device must show all of these or none
+            change(r, ids := [new_id(r) for _ in range(r.choice([3, 20, 200]))], r.choice(['urgent', 'routine', 'bulk']))
+            recent.append(r.choice(ids))
+            continue
+        one, states = untouched.pop() if r.random() < .3 and len(untouched) > A.ids // 2 else new_id(r), []
+        recent.append(one)
+        for step in range(r.choice([1, 1, 2, 3, 4, 6])):
+            pace = r.choice(['urgent', 'urgent', 'urgent', 'routine', 'routine', 'bulk'])
+            states += filter(None, [read_state(r)])
+            if r.random() < (.5 if step or one in FIRST else .05):
+                change(r, [one], pace, r.choice([None, *states[-1:] * 4, *states]), removes=True)  # an older state is a late or retried removal
+            else:
+                change(r, [one], pace)
+            time.sleep(r.choice([0, 0, .02, .2, 1, 3]) * r.random())
+
+
+# ---- readers
+def export(m, is_final=False):
+    t0 = now()
+    code, said, error = m.cli('list', 'export', m.data, 'cards')
+    ids = set(said.splitlines())
+    rec('export', m=m.name, role=m.kind, t0=t0, code=code, final=is_final, more=sorted(ids - FIRST), less=sorted(FIRST - ids) if code == 0 else [], error=error[-300:])
+    return ids if code == 0 else None
+
+
+def look_up(m, one, by_command):
+    t0, missing = now(), lambda: m.ask('GET', '/status')[1].get('classes', {}).get('cards', {}).get('missing_urgent_version')
+    before = by_command and missing()
+    if by_command:
+        code, said, _ = m.cli('list', 'check', m.data, 'cards', '--json', '--', one)
+        got = json.loads(said) if code >= 0 and said else {}
+    else:
+        code, got = m.ask('GET', path_of(one))
+    if 'listed' in got:
+        rec('lookup', m=m.name, id=one, t0=t0, code=code, via='cli' if by_command else 'http', lacks=bool(before) and before == missing(), **got)
+
+
+def reader(m, r):
+    while reading.is_set():
+        draw = r.random()
+        one = r.choice(recent[-30:] if draw < .5 else recent if draw < .85 else untouched) if draw < .97 else new_id(r)
+        export(m) if r.random() < .02 else look_up(m, one, r.random() < .05)
+        time.sleep(.03)
+
+
+# ---- faults
+def copy(source, target):
+    shutil.rmtree(target, ignore_errors=True), subprocess.run(['cp', '-a', source, target], stderr=subprocess.DEVNULL)
+
+
+def join(m, other):
+    root = json.load(open(f'{other.data}/trust.json'))['roots'][-1]
+    keys = [f'--key={key}' for key in glob.glob(f'{other.data}/keys/*.key') if 'root-' not in key and key[:-4].rpartition('-')[2] in root]
+    m.must('issuer', 'join', m.data, '--state=s3://fleet/i', '--trust', f'{other.data}/trust.json', *keys)
+
+
+def dismiss_the_gone(m):
+    said = m.cli('issuer', 'status', m.data, '--json')[1]
+    for gone in json.loads(said or '{}').get('silent_machines', ()):
+        if gone['name'].endswith(os.path.abspath(m.data)):
+            m.cli('issuer', 'dismiss', m.data, gone['id'])
+
+
+def suffer(kind, m, r):
+    def linger(most_s):
+        time.sleep(r.uniform(0, most_s))
+    if kind in ('kill', 'term'):
+        m.stop(signal.SIGKILL if kind == 'kill' else signal.SIGTERM), linger(3), m.start()
+    elif kind == 'pause':
+        m.daemon.send_signal(signal.SIGSTOP), linger(8), m.daemon.send_signal(signal.SIGCONT)
+    elif kind == 'cut':
+        sh(f'nft add element inet f off {{ {m.port} }}'), linger(15), sh(f'nft delete element inet f off {{ {m.port} }}')
+    elif kind == 'power':
+        with m.off(loses_power=True):
+            pass
+    elif kind in ('restore', 'floor', 'nodata', 'lose'):
+        if kind == 'restore':
+            copy(m.data, f'{m.name}.backup'), linger(8)
+        with m.off():
+            for folder in {'floor': ['.floor'], 'lose': ['', '.floor']}.get(kind, ['']):
+                shutil.rmtree(m.data + folder)
+            if kind == 'restore':
+                copy(f'{m.name}.backup', m.data)
+            if kind == 'lose':
+                join(m, next(other for other in ISSUERS if other is not m))
+        if m.door:
+            dismiss_the_gone(m)
+        elif m.kind == 'issuer' and kind == 'floor':  # it cannot tell that its directory is whole, and its status asks for this
+            linger(5), m.must('list', 'resume', m.data, 'cards')
+    elif kind == 'damage':
+        with contextlib.suppress(OSError, IndexError), open(r.choice(glob.glob(f'{m.data}/active/*')), 'r+b') as file:
+            at = r.randrange(len(body := file.read()))
+            os.pwrite(file.fileno(), bytes([body[at] ^ 1 << r.randrange(8)]), at)
+        linger(3)
+    elif kind in ('outage', 'flaky'):
+        doors, hangs = r.choice([[m.door], [m.door], [one.door for one in ISSUERS]]), r.random() < .3
+        for door in doors:
+            door.rule = (lambda *_: time.sleep(5 * hangs) or 'cut') if kind == 'outage' else lambda *_: r.choice([None] * 8 + ['lose', 500]) or time.sleep(r.random() / 5)
+        linger(15), [door.heal() for door in doors]
+    elif kind == 'brestore':
+        with rig.Door.lock:
+            backup = dict(rig.Door.objects)
+        linger(6)
+        with rig.Door.lock:
+            rig.Door.objects.clear(), rig.Door.objects.update(backup)
+        [one.cli('issuer', 'status', one.data) for one in ISSUERS]
+    elif kind == 'rotate':
+        code, _, error = m.cli('issuer', 'rotate', m.data, '--key', 'root.key', '--unheard')
+        rec('rotated', code=code, error=error[-400:])
+        for key in glob.glob(f'{m.data}/keys/*.key'):
+            for other in ISSUERS:
+                if not os.path.exists(to := f'{other.data}/keys/{os.path.basename(key)}'):
+                    shutil.copy(key, to + '.new'), os.rename(to + '.new', to), sh(f'sync -f {other.name}')
+
+
+def nemesis(r, machines, kinds, gap_s):
+    """The issuers' faults come one at a time, so that some copy of each change survives."""
+    while loading.is_set() and (kinds := [kind for kind in kinds if kind in FAULTS]):
+        kind, m, t0 = r.choice(kinds), r.choice(machines), now()
+        if m.busy.acquire(False):
+            suffer(kind, m, r), rec('fault', kind_of=kind, m=m.name, t0=t0), m.busy.release()
+        time.sleep(r.uniform(0, gap_s))
+
+
+sh('ip link set lo up; nft add table inet f; nft add set inet f off "{ type inet_service; }"; nft add chain inet f i "{ type filter hook input priority 0; }"')
+sh('nft add rule inet f i udp sport @off drop; nft add rule inet f i udp dport @off drop; nft add rule inet f i meta l4proto udp numgen random mod 100 lt 2 drop')
+ISSUERS = [Machine(name, 'issuer', port, [rig.link(port, 7010, 7011), f'--write-api={port}', '--write-tokens=tokens', f'--list-batch={BATCH_S}s']) for name, port in [('A', 7000), ('B', 7001)][:1 + A.bucket]]
+DEVICES = [Machine(name, 'device', port, [f'--api={port}', '--trust=trust.json', *words]) for name, port, *words in [
+    ('g0', 7010, rig.link(7010)), ('g1', 7011, rig.link(7011), '--serve=127.0.0.1:8080'), ('t0', 7020, rig.link(7020, 7010)), ('t1', 7021, rig.link(7021, 7010, 7011)),
+    ('t2', 7022, rig.link(7022, 7020), '--class=cards', '--memory-mb=32'), ('h0', 7023, '--link=http://127.0.0.1:8080/')]]
+first, untouched = ISSUERS[0], [new_id(R) for _ in range(A.ids)]
+FIRST, recent = set(untouched), untouched[:1]
+first.must('issuer', 'init', first.data, f'--stamp-bits={A.stamp_bits}', *['--state=s3://fleet/i'] * A.bucket)
+shutil.copy(f'{first.data}/trust.json', '.'), shutil.move(glob.glob(f'{first.data}/keys/root-*')[0], 'root.key')
+[join(m, first) for m in ISSUERS[1:]]
+first.must('list', 'init', first.data, 'cards', '-', '--verbatim', text='\n'.join(untouched))
+TOKEN = first.must('list', 'token', 'tokens', 'load', '--add=cards', '--remove=cards', '--urgent-per-day=1000000').strip()
+rec('run', arguments=vars(A), first=untouched, batch_s=BATCH_S)
+[m.must('device', 'init', m.data, '--trust=trust.json') for m in DEVICES], [sh(f'sync -f {m.name}') for m in ISSUERS + DEVICES]
+[m.start() for m in ISSUERS + DEVICES], loading.set(), reading.set()
+readers = [thread(reader, m, random.Random(R.random())) for m in DEVICES]
+load = [thread(writer, random.Random(R.random())) for _ in range(A.writers)]
+load += [thread(nemesis, random.Random(R.random()), DEVICES, 'kill term pause cut cut power power restore floor nodata damage damage'.split(), 3) for _ in range(2)]
+load += [thread(nemesis, random.Random(R.random()), ISSUERS, 'kill term pause cut power power restore floor rotate'.split() + 'outage outage outage flaky brestore lose'.split() * A.bucket, 3)]
+time.sleep(A.load), loading.clear(), [one.join() for one in load], rec('quiet')
+
+
+def all_agree():
+    time.sleep(2)
+    wanted = export(first)
+    return wanted is not None and all(export(m) == wanted for m in ISSUERS[1:] + DEVICES)
+
+
+rig.until(all_agree, A.settle), reading.clear(), [one.join() for one in readers]
+for m in ISSUERS:
+    code, _, error = m.cli('issuer', 'status', m.data)
+    rec('status', m=m.name, code=code, error=error[-1000:])
+[export(m, is_final=True) for m in ISSUERS + DEVICES]
+[rec('trouble', text=line) for log in glob.glob(f'{RECORD}.*.log') for line in open(log, errors='replace') if 'panicked' in line]
+rec('end')
