@@ -36,6 +36,7 @@ mod mints;
 mod mirrors;
 mod none_yet;
 mod notes;
+mod own_classes;
 mod partial;
 mod payloads;
 mod plan;

@@ -157,6 +157,7 @@ impl Relay {
             !self.waiter.hears_network_changes() && (now.uptime.0 / TICK_US).is_multiple_of(BLIND_LOOK_TICKS);
         let network_changed = std::mem::take(&mut self.network_changed) || must_look;
         std::mem::take(&mut self.lost_links).into_iter().for_each(|(spec, data)| self.reopen(spec, &data, now));
+        self.node.relay_others(now, self.links.is_empty() || self.links.iter().any(|link| link.spec().passes_on()));
         link::share_room(&mut self.links, &self.node);
         for link in &mut self.links {
             link.maintain(&mut self.node, now, network_changed);

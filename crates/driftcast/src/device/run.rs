@@ -15,6 +15,7 @@ use super::ports::Ports;
 use crate::config::Rereader;
 use crate::daemon::{Handle, Setup, enforced_limit_bytes, memory_limit_bytes, retry};
 use crate::files;
+use crate::link::LinkSpec;
 use crate::services::checks::Checker;
 use crate::services::{Served, checks, hooks, refuse_changes};
 
@@ -112,8 +113,11 @@ pub fn setup(args: &RunArgs) -> Result<(Setup, Vec<Release>)> {
     args.hooks.validate()?;
     args.checks.validate(&args.keep.class)?;
     let memory_bytes = args.memory_mb.map_or_else(memory_limit_bytes, |mb| enforced_limit_bytes().min(mb * 1_000_000));
-    let (TrustFile { trust, newest, .. }, links) =
+    let (TrustFile { trust, newest, .. }, mut links) =
         (files::read_trust_file(&args.trust)?, args.links.specs(!args.mirrors.is_empty())?);
+    if !args.keep.class.is_empty() {
+        LinkSpec::settle_relaying(&mut links, !args.mirrors.is_empty());
+    }
     let paths = args.place.paths_to_claim(&args.trust)?;
     Ok((Setup { paths, trust, config: Config { memory_bytes, ..args.keep.config().config }, links }, newest))
 }

@@ -2,15 +2,18 @@
 
 use std::sync::Arc;
 
-use driftcast_core::ClassId;
+use driftcast_core::node::Node;
+use driftcast_core::{ClassId, Uptime};
 
 use super::control::Control;
 
 /// A class is named by the start of its id. A truck pays for another class with the same start as for its own.
 type Tag = [u8; 2];
 
-/// A truck that takes more classes than this is served as if it took all.
-const MAX_TAGS: usize = 32;
+/// A truck that needs more tags than this is served as if it took all.
+const MAX_TAGS: usize = 64;
+/// A gateway that goes on sending other classes is told again this seldom, since it may be too old to understand.
+const REMINDER_GAP_US: u64 = 3_600_000_000;
 
 /// The default has every class.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,6 +27,11 @@ impl Picks {
     pub fn of(classes: impl IntoIterator<Item = ClassId>) -> Self {
         let tags = Vec::from_iter(classes.into_iter().map(|ClassId([a, b, ..])| [a, b]));
         Self::read(tags.as_flattened())
+    }
+
+    /// Those of a node.
+    pub fn of_node(node: &Node) -> Self {
+        Self::of(node.only_classes().into_iter().flatten())
     }
 
     /// Reads what follows the first byte of [`Control::Picks`]. Whatever is malformed
@@ -46,5 +54,18 @@ impl Picks {
     /// Whether it wants a heartbeat that speaks for these delegated classes. The issuer's speaks for none.
     pub fn wants_heartbeat_of(&self, classes: &[ClassId]) -> bool {
         classes.is_empty() || classes.iter().any(|class| self.has(*class))
+    }
+}
+
+/// When a truck tells its picks again. A gateway forgets them with a new port or a restart, which costs an idle truck
+/// nothing, so it is told only once it has sent something of another class.
+#[derive(Default)]
+pub(super) struct Reminder(Uptime);
+
+impl Reminder {
+    /// The frame to send, now that `frame` has come from the gateway.
+    pub fn after(&mut self, now: Uptime, node: &Node, frame: &[u8]) -> Option<Vec<u8>> {
+        (self.0 <= now && node.is_of_other_classes(frame)).then(|| self.0 = now + REMINDER_GAP_US)?;
+        Picks::of_node(node).to_frame()
     }
 }

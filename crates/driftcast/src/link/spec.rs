@@ -73,6 +73,8 @@ pub struct LinkSpec {
     pub confirm_us: Option<u64>,
     /// Whether the budget also pays for the classes that the device does not take.
     pub relays_all: bool,
+    /// Whether it passes those classes on, if that has been said or settled.
+    passes_on: Option<bool>,
     /// Whom it serves, if it is a beam.
     pub listeners: Listeners,
     /// The text before the options, under which its budget is saved.
@@ -96,6 +98,22 @@ impl LinkSpec {
             Medium::Udp { bind, .. } => self.direction == Direction::Both && bind.ends_with(":0"),
             medium => matches!(medium, Medium::Mirror(_)),
         }
+    }
+
+    /// Settles which of a device's links pass on the classes that it does not take. A lone link to one peer, which nobody
+    /// can name, has nobody to give them to. A device that `has_mirror` always has.
+    pub(crate) fn settle_relaying(links: &mut [Self], has_mirror: bool) {
+        let has_one_peer = |link: &Self| matches!(&link.medium, Medium::Udp { peers, .. } if peers.len() == 1);
+        match links {
+            _ if has_mirror => links.iter_mut().for_each(|link| _ = link.passes_on.take()),
+            [link] if link.is_uplink() && has_one_peer(link) => _ = link.passes_on.get_or_insert(false),
+            _ => {}
+        }
+    }
+
+    /// Whether the device should hold the classes that it does not take, for this link.
+    pub(crate) fn passes_on(&self) -> bool {
+        self.passes_on.unwrap_or(true)
     }
 
     /// What logs, status and metrics call the link. No two of a daemon's links have the same.
@@ -213,12 +231,13 @@ fn parse(text: &str) -> Result<LinkSpec> {
     let is_tight = budget_bytes_per_day.is_some_and(|bytes| bytes <= TIGHT_BUDGET_BYTES);
     let confirm = confirm.or((has_keepalives && is_tight).then_some(15 * MINUTE));
     let (nat_us, confirm_us) = (nat.unwrap_or(USUAL_NAT).as_micros() as u64, confirm.map(|it| it.as_micros() as u64));
-    let relays_all = match options.one("relay")?.as_deref() {
-        None => budget_bytes_per_day.is_none(),
+    let relay = options.one("relay")?;
+    let relays_all = match relay.as_deref() {
+        None | Some("none") => budget_bytes_per_day.is_none(),
         Some("all") => true,
         Some("own") if budget_bytes_per_day.is_some() => false,
         Some("own") => bail!("relay=own needs a budget, which decides how long a relayed revocation may be"),
-        Some(other) => bail!("relay is own or all, not {other:?}"),
+        Some(other) => bail!("relay is none, own or all, not {other:?}"),
     };
     let listeners =
         Listeners { are_enrolled: is_off("newcomers", &mut options)?, are_plain: is_off("capsules", &mut options)? };
@@ -244,6 +263,7 @@ fn parse(text: &str) -> Result<LinkSpec> {
         mtu,
         budget_bytes_per_day,
         relays_all,
+        passes_on: relay.map(|relay| relay != "none"),
         listeners,
         nat_us,
         confirm_us,

@@ -50,7 +50,7 @@ use self::radio::Shared;
 pub use self::requests::Arrival;
 pub use self::silence::Silence;
 pub use self::stock::Stock;
-pub use self::template::{PeerFrame, PeerReport, Template};
+pub use self::template::{PeerFrame, PeerReport, Template, delegated_to};
 use self::tuning::Timing;
 use self::view::Context;
 pub use self::view::{Effects, View};

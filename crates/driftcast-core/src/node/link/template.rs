@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use super::view::needy;
 use super::{LinkConfig, OnAir, Traffic, View, advert};
 use crate::node::coverage::Digests;
-use crate::statement::{Statement, Trust};
+use crate::statement::{Head, Statement, Trust};
 use crate::wire::{Advert, ClassFilter, Inventory, MAX_PARTS, Part, PeerState, Priority, Request, Synopsis};
 use crate::{Bytes, ClassId, Version};
 
@@ -74,7 +74,7 @@ impl Template {
             shortcuts: ClassFilter::of(advert::revocations(catalog, ClassFilter::ALL).map(|it| it.class.id())),
             pieces: statements.flat_map(Statement::pieces).cloned().collect(),
             heartbeats: catalog.heartbeats().cloned().collect(),
-            delegated: catalog.heartbeats().map(|heartbeat| delegated_to(&catalog.trust, heartbeat)).collect(),
+            delegated: catalog.heartbeats().map(|it| delegated_to(&catalog.trust, &it.head())).collect(),
             is_curious: is_curious || needy(view).next().is_some() || catalog.twin_root.is_some(),
             digests,
             fountain: view.fountain.cloned(),
@@ -172,7 +172,7 @@ impl Template {
 }
 
 /// The classes of the delegate that has signed a heartbeat.
-fn delegated_to(trust: &Trust, heartbeat: &Statement) -> Vec<ClassId> {
-    let key = usize::from(heartbeat.head().signer).checked_sub(1).and_then(|it| trust.root().release_keys.get(it));
+pub fn delegated_to(trust: &Trust, heartbeat: &Head<'_>) -> Vec<ClassId> {
+    let key = usize::from(heartbeat.signer).checked_sub(1).and_then(|it| trust.root().release_keys.get(it));
     key.into_iter().flat_map(|key| &key.classes).map(|class| class.id()).collect()
 }

@@ -16,6 +16,11 @@ use crate::statement::Release;
 use crate::{ClassId, Now, Uptime};
 
 impl State {
+    /// Whether the device holds the classes that it does not take.
+    pub(in crate::node) fn relays(&self) -> bool {
+        !self.is_on_battery && !self.has_no_outlet
+    }
+
     pub fn replan_if_stale(&mut self, now: Now) {
         if self.agenda.plan_is_stale {
             self.replan(now);
@@ -33,7 +38,7 @@ impl State {
         self.offer_sheltered();
         let Self { config, catalog, payloads, setbacks, offered, .. } = &*self;
         let (holdings, asked_bytes) = (&payloads.holdings, self.asked_room.values().sum());
-        let relays = !self.is_on_battery;
+        let relays = self.relays();
         let off_disk = &self.off_disk.ids();
         let plan =
             Inputs { config, relays, catalog, holdings, setbacks, offered, off_disk, asked_bytes, now: now.uptime }

@@ -12,6 +12,7 @@ mod guests;
 mod keepalive;
 mod lookups;
 mod named;
+mod past;
 mod peer;
 mod polls;
 mod pool;
@@ -50,6 +51,7 @@ use super::datagram;
 use super::door::Door;
 use super::gateway::{Gateway, Register};
 use super::options::MAX_MTU;
+use super::picks::Picks;
 use super::resolve::Name;
 use super::{Claims, Direction, Inbox, Transport, Wiring, at_start, outcome_of};
 use crate::host::Waker;
@@ -78,6 +80,8 @@ pub struct Udp {
     /// The place in `named` of the name that each address belongs to.
     owners: BTreeMap<SocketAddr, usize>,
     spot_checks: SpotChecks,
+    /// Those that the named peers may have been told.
+    picks: Picks,
     maintained_at: Option<Uptime>,
     table: Table,
     /// The last peer whose route was looked at in turn.
@@ -118,6 +122,7 @@ impl Udp {
             named,
             owners: BTreeMap::new(),
             spot_checks: SpotChecks::default(),
+            picks: Picks::ALL,
             maintained_at: None,
             table: Table::new(),
             checked: PeerId(0),
@@ -190,6 +195,11 @@ impl Udp {
         let may_be_back = network_changed || slept_us.is_some();
         if may_be_back {
             self.revive_named(wiring, port, slept_us);
+        }
+        // A gateway with the old picks would keep a new class's revocations back. A new handshake is sure to end them.
+        let old = std::mem::replace(&mut self.picks, Picks::of_node(wiring.node()));
+        if old != self.picks && old != Picks::ALL {
+            self.table.retain(wiring, |peer| peer.role != peer::Role::Configured);
         }
         self.named.iter_mut().for_each(|named| _ = named.name.finish(now));
         self.share_addresses(wiring, port.socket.local);

@@ -1,7 +1,7 @@
 //! One UDP peer: its address, the route to it, its flow and its core link.
 
 use std::io::{self, ErrorKind};
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 
 use driftcast_core::node::{Allowance, LinkConfig, LinkId, LinkKind, Path, Quiet, Traffic};
 use driftcast_core::{Uptime, wire};
@@ -9,6 +9,7 @@ use driftcast_core::{Uptime, wire};
 use super::answers::{Answers, PROBE_GAP_US, SILENT_US};
 use super::flow::Flow;
 use super::keepalive::Keepalive;
+pub use super::past::{Past, Role};
 use super::port::Port;
 use crate::link::budget::ASK_GAP_US;
 use crate::link::cohorts::Cohort;
@@ -16,51 +17,10 @@ use crate::link::control::{self, Control, Terms};
 use crate::link::cookie::Cookie;
 use crate::link::datagram::{self, Route, Target};
 use crate::link::gateway::Habits;
+use crate::link::picks::{Picks, Reminder};
 use crate::link::pushes::Pushes;
 use crate::link::seal::{self, Seal, Unsealed, Word};
 use crate::link::{Direction, Wiring};
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Role {
-    Configured,
-    /// `reached_at` is the address of ours that it used, and from which it expects answers. One that uses two is two
-    /// guests.
-    Guest {
-        reached_at: Option<IpAddr>,
-    },
-}
-
-impl Role {
-    pub fn reached_at(self) -> Option<IpAddr> {
-        if let Self::Guest { reached_at } = self { reached_at } else { None }
-    }
-}
-
-/// What is known of a peer before its first frame.
-#[derive(Default)]
-pub struct Past {
-    pub rtt_us: Option<u64>,
-    pub awaited_since: Option<Uptime>,
-    pub keepalive: Keepalive,
-    /// If it was a row, the largest frame that its path may carry.
-    pub row_frame_bytes: Option<usize>,
-    /// If it was a row, the largest frame that it was known to take.
-    pub row_mtu: Option<usize>,
-    pub seal: Seal,
-    /// How long it had been silent before this end restarted.
-    pub silent_us: u64,
-}
-
-impl Past {
-    pub fn of_row(habits: Habits, frame_bytes: u16) -> Self {
-        let keepalive = match habits.pause_us() {
-            0 => Keepalive::default(),
-            pause_us => Keepalive::of_guest(pause_us, habits.is_quiet, habits.is_metered),
-        };
-        let (row_frame_bytes, row_mtu) = (Some(frame_bytes.into()), Some(habits.mtu.into()));
-        Self { keepalive, row_frame_bytes, row_mtu, seal: habits.seal, ..Self::default() }
-    }
-}
 
 pub struct Peer {
     pub role: Role,
@@ -87,6 +47,7 @@ pub struct Peer {
     /// See [`Past::silent_us`].
     earlier_silence_us: u64,
     pushes: Pushes,
+    reminder: Reminder,
     /// What the last frame was each way. Polls and reports are billed as the frames that they pace.
     last_sent: Traffic,
     last_received: Traffic,
@@ -122,6 +83,7 @@ impl Peer {
             heard_at: now,
             earlier_silence_us: past.silent_us,
             pushes: Pushes::default(),
+            reminder: Reminder::default(),
             last_sent: Traffic::Ordinary,
             last_received: Traffic::Ordinary,
             is_owed_report: false,
@@ -248,7 +210,9 @@ impl Peer {
         if !seal::is_bare(frame) {
             (self.heard_at, self.may_challenge) = (wiring.now.uptime, false);
         }
-        match Control::parse(frame) {
+        let control = Control::parse(frame);
+        self.remind(wiring, port, control, frame);
+        match control {
             None => {
                 self.flow.iter_mut().for_each(|flow| flow.receive(frame.len()));
                 self.note_answer(wiring);
@@ -312,6 +276,18 @@ impl Peer {
                 | Control::Push { .. }
                 | Control::Ack { .. },
             ) => Traffic::Ordinary,
+        }
+    }
+
+    /// Tells a gateway which classes the node takes, if a frame from it shows that it does not know.
+    fn remind(&mut self, wiring: &mut Wiring, port: &mut Port, control: Option<Control>, frame: &[u8]) {
+        let frame = match control {
+            _ if self.role != Role::Configured => return,
+            Some(Control::Push { .. }) => &frame[control::PUSH_BYTES..],
+            _ => frame,
+        };
+        if let Some(picks) = self.reminder.after(wiring.now.uptime, wiring.node(), frame) {
+            let _ = self.put(wiring, port, &picks, Traffic::Ordinary);
         }
     }
 
@@ -433,7 +409,7 @@ impl Peer {
             return;
         }
         // The peer has forgotten this end's terms.
-        self.keepalive = Keepalive::default();
+        (self.keepalive, self.reminder) = Default::default();
         let earned = std::mem::replace(&mut self.echo_payer, Traffic::Probe);
         let payer = |left: Allowance| match earned {
             Traffic::Urgent if !is_first && left.urgent_bytes > 0 => Traffic::Urgent,
@@ -448,6 +424,9 @@ impl Peer {
         let Some(echo) = self.seal.echo(cookie, is_usual || self.link.is_none()) else { return };
         // A frame that cannot be sent counts as lost.
         let _ = self.put(wiring, port, &echo.to_frame(), payer(wiring.allowance()));
+        if let Some(picks) = Picks::of_node(wiring.node()).to_frame().filter(|_| self.link.is_none()) {
+            let _ = self.put(wiring, port, &picks, Traffic::Ordinary);
+        }
         if let Some(poll) = self.flow.as_mut().map(|flow| flow.poll(now)) {
             self.send_poll(wiring, port, poll, payer(wiring.allowance()));
         }

@@ -326,3 +326,25 @@ fn a_push_that_answers_a_keepalive_is_repeated_as_soon_as_any_other() {
     day.crossing.retain(|_, (_, _, datagram)| !matches!(Control::parse(datagram), Some(Control::Push { .. })));
     assert!((0.9..2.0).contains(&day.run_until_level()));
 }
+
+#[test]
+fn a_truck_pays_nothing_for_other_classes_until_their_newest_statements_ride_with_its_own() {
+    let mut day = Day::idle(1, 0.0, |truck| {
+        let Station { node, now, .. } = &mut truck.station;
+        node.take_classes(*now, Some([class("cards")].into()));
+        node.relay_others(*now, false);
+        truck.picks = Picks::of_node(node);
+    });
+    for name in ["keys", "routes"].repeat(4) {
+        day.publish(name, name == "keys");
+        day.run(7.0);
+    }
+    assert_eq!(day.mean(|truck| truck.pushed), 0.0);
+    let idle_bytes = day.mean(|truck| truck.paid_bytes);
+    day.publish("cards", true);
+    assert!(day.run_until_level() < 1.0);
+    day.run(10.0);
+    let (pushes, bytes) = (day.mean(|truck| truck.pushed), day.mean(|truck| truck.paid_bytes) - idle_bytes);
+    assert!(pushes == 1.0 && bytes < 1_400.0, "{pushes} pushes of {bytes} bytes");
+    assert!(day.trucks.iter().all(|truck| truck.station.node.digest() == day.office.station.node.digest()));
+}
