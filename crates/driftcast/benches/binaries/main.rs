@@ -1,7 +1,7 @@
 //! What the real binaries cost: `cargo bench -p driftcast --bench binaries [-- PART...]`.
 //!
 //! The parts are `transfer`, `footprint`, `small`, `junk`, `publish`, `week`, `gateway`, `bulk`, `sharing`,
-//! `paths`, `million` and `drawing`. Every bundle that arrives is compared with the one that was published.
+//! `paths`, `million`, `day` and `drawing`. Every bundle that arrives is compared with the one that was published.
 //! The exit code is 1 if a target is missed.
 
 mod bulk;
@@ -105,6 +105,7 @@ fn main() -> ExitCode {
         ("sharing", links::measure_sharing),
         ("paths", links::measure_paths),
         ("million", million::measure),
+        ("day", million::day::measure),
         ("drawing", drawing::measure),
     ];
     let chosen: Vec<_> = std::env::args().skip(1).filter(|arg| arg != "--bench").collect();

@@ -1,25 +1,26 @@
 //! One thread's light trucks. Each has a loopback address of its own, and they share a few sockets.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
 
 use driftcast::daemon::Clock;
-use driftcast_core::{Now, Uptime};
+use driftcast_core::Uptime;
+use driftcast_core::wire::Part;
 
-use super::light::{Truck, Turn};
+use super::light::{NEVER, Truck, Turn};
+use super::load::{ARRIVAL_US, FIRST_HOST, Roster};
+use super::path::{Path, Wheel};
 use super::port::Port;
-use super::witness::Witness;
-use crate::support::crowd::{Board, Goal, Watch};
+use super::tally::Bundle;
+use super::witness::{Number, Witness};
+use crate::support::crowd::{Board, Watch};
 
 /// Together their buffers hold some 30,000 pushes.
 const PORTS: usize = 8;
-/// The most trucks whose timers are served before the sockets are looked at again.
-const ALARMS_A_TURN: usize = 256;
+/// The most events that are served before the sockets are looked at again.
+const EVENTS_A_TURN: usize = 512;
 
 /// The addresses of some trucks, and the sockets that they share.
 #[derive(Clone)]
@@ -38,80 +39,161 @@ impl Lane {
     }
 }
 
+/// What happens to a truck. Most have the place of a gateway.
+enum Event {
+    Alarm(Uptime),
+    Frame(usize, Vec<u8>),
+    /// A frame of so many bytes, with these leaves of a payload. Its bytes have been checked, and need not be kept.
+    Symbols(usize, Number, Range<u32>, usize),
+    /// A datagram of the truck's reaches the gateway.
+    Sent(usize, Vec<u8>),
+}
+
 pub struct Convoy {
     lane: Lane,
     gateways: Vec<SocketAddr>,
-    /// Each with the time of its earliest entry in `alarms`.
+    path: Arc<Path>,
+    roster: Arc<Roster>,
+    /// How many of the roster's waves have been started.
+    waves: usize,
+    /// Each with the time of its earliest alarm.
     trucks: Vec<(Truck, Uptime)>,
-    alarms: BinaryHeap<Reverse<(Uptime, usize)>>,
+    events: Wheel<(usize, Event)>,
     witness: Witness,
     watch: Watch,
     clock: Clock,
     room: Vec<u8>,
-    goals: Vec<Goal>,
-    sent: u64,
+    arrivals: Vec<(u32, Bundle)>,
+    useful_bytes: u64,
     wrong: u64,
 }
 
 impl Convoy {
-    /// The trucks start evenly over `starts`.
-    pub fn new(lane: Lane, gateways: &[SocketAddr], witness: Witness, starts: Range<Uptime>) -> Self {
-        let start_at = || Uptime(fastrand::u64(starts.start.0..starts.end.0));
-        let trucks: Vec<_> =
-            lane.hosts.clone().map(|_| start_at()).map(|at| (Truck::new(gateways.len(), at), at)).collect();
-        let alarms = trucks.iter().zip(0..).map(|((_, at), number)| Reverse((*at, number))).collect();
-        let (watch, (clock, goals, sent, wrong)) = (Watch::new(), Default::default());
+    /// Every truck starts in the `witness`'s state.
+    pub fn new(
+        lane: Lane,
+        gateways: &[SocketAddr],
+        path: Arc<Path>,
+        roster: Arc<Roster>,
+        witness: (Witness, Number),
+    ) -> Self {
+        let ((witness, state), mut clock, watch) = (witness, Clock::default(), Watch::new());
+        let trucks =
+            lane.hosts.clone().map(|host| (Truck::new(state, roster.picks(host - FIRST_HOST)), NEVER)).collect();
         lane.ports.iter().enumerate().for_each(|(place, port)| watch.add(&port.socket, place));
-        let (gateways, room) = (gateways.to_vec(), Port::room());
-        Self { lane, gateways, trucks, alarms, witness, watch, clock, room, goals, sent, wrong }
+        let (gateways, room, events) = (gateways.to_vec(), Port::room(), Wheel::new(clock.now().uptime));
+        let (waves, arrivals, useful_bytes, wrong) = Default::default();
+        Self {
+            lane,
+            gateways,
+            path,
+            roster,
+            waves,
+            trucks,
+            events,
+            witness,
+            watch,
+            clock,
+            room,
+            arrivals,
+            useful_bytes,
+            wrong,
+        }
     }
 
     /// Returns whether it has caught up.
     pub fn turn(&mut self, board: &Board) -> bool {
-        let (started, ports, mut room) = (Instant::now(), self.lane.ports.clone(), std::mem::take(&mut self.room));
-        let (mut has_emptied, mut received) = (true, 0);
+        if self.waves < self.roster.waves.load(Relaxed) {
+            self.start_wave();
+        }
+        let (mut has_emptied, mut counts) = (true, [0; 2]);
         for place in self.watch.readable() {
-            let now = self.clock.now();
-            has_emptied &= ports[place].receive(&mut room, |meta, frame| {
-                let Some(IpAddr::V4(host)) = meta.dst_ip else { panic!("a datagram has no destination") };
-                let gateway = self.gateways.iter().position(|it| *it == meta.addr).expect("a gateway sent it");
-                received += 1;
-                self.drive(now, (host.to_bits() - self.lane.hosts.start) as usize, Some((gateway, frame)));
-            });
+            has_emptied &= self.receive(place);
         }
-        let now = self.clock.now();
-        let is_due =
-            |alarms: &BinaryHeap<Reverse<(Uptime, usize)>>| alarms.peek().is_some_and(|it| it.0.0 <= now.uptime);
-        for _ in 0..ALARMS_A_TURN {
-            let Some(Reverse((at, number))) = is_due(&self.alarms).then(|| self.alarms.pop()).flatten() else { break };
-            if self.trucks[number].1 == at {
-                self.trucks[number].1 = Uptime(u64::MAX);
-                self.drive(now, number, None);
-            }
+        let (now, mut served, mut lag_us) = (self.clock.now().uptime, 0, 0);
+        while served < EVENTS_A_TURN
+            && let Some(((number, event), late_us)) = self.events.take(now)
+        {
+            (served, lag_us) = (served + 1, lag_us.max(late_us));
+            counts[0] += u64::from(matches!(event, Event::Sent(..)));
+            counts[1] += u64::from(matches!(event, Event::Frame(..) | Event::Symbols(..)));
+            self.serve(now, number, event);
         }
-        self.room = room;
-        board.note(self.goals.drain(..));
-        board.received_frames.fetch_add(received, Relaxed);
-        board.sent_frames.fetch_add(std::mem::take(&mut self.sent), Relaxed);
-        board.wrong.fetch_add(std::mem::take(&mut self.wrong), Relaxed);
-        self.watch.note_lag(started, has_emptied, &board.longest_lag_us);
-        has_emptied && !is_due(&self.alarms)
+        if served > 0 {
+            let tally = &self.witness.tally;
+            tally.note(self.arrivals.drain(..));
+            tally.useful_bytes.fetch_add(std::mem::take(&mut self.useful_bytes), Relaxed);
+            board.wrong.fetch_add(std::mem::take(&mut self.wrong), Relaxed);
+            board.sent_frames.fetch_add(counts[0], Relaxed);
+            board.received_frames.fetch_add(counts[1], Relaxed);
+            board.longest_lag_us.fetch_max(lag_us, Relaxed);
+        }
+        has_emptied && served < EVENTS_A_TURN
     }
 
-    fn drive(&mut self, now: Now, number: usize, heard: Option<(usize, &[u8])>) {
-        let (truck, alarm) = &mut self.trucks[number];
-        let send = &mut |gateway: usize, frame: &[u8]| {
-            self.sent += 1;
-            self.lane.send(number, self.gateways[gateway], frame);
-        };
-        let mut turn = Turn { now, witness: &mut self.witness, send, goals: &mut self.goals, wrong: &mut self.wrong };
-        if let Some((gateway, frame)) = heard {
-            truck.hear(&mut turn, gateway, frame);
+    fn start_wave(&mut self) {
+        let now = self.clock.now().uptime;
+        for (number, host) in self.lane.hosts.clone().enumerate() {
+            if self.roster.wave_of(host - FIRST_HOST) == self.waves {
+                self.trucks[number].0.start(self.gateways.len(), now + fastrand::u64(..ARRIVAL_US));
+                self.set_alarm(number);
+            }
         }
-        truck.wake(&mut turn);
+        self.waves += 1;
+    }
+
+    /// Puts one batch from a port on its way to the trucks. Returns whether that emptied the socket.
+    fn receive(&mut self, place: usize) -> bool {
+        let now = self.clock.now().uptime;
+        self.lane.ports[place].receive_runs(&mut self.room, |meta, datagrams| {
+            let Some(IpAddr::V4(host)) = meta.dst_ip else { panic!("a datagram has no destination") };
+            let gateway = self.gateways.iter().position(|it| *it == meta.addr).expect("a gateway sent it");
+            let Some(left_at) = self.path.leave(now, gateway, datagrams.len(), meta.len) else { return };
+            for (datagram, at) in datagrams.filter_map(|it| Some((it, self.path.cross(left_at, host.to_bits())?))) {
+                let symbols = match driftcast_core::wire::parts(datagram).find(|part| !matches!(part, Part::Skipped)) {
+                    Some(Part::Branch { tag, branch }) if branch.has_symbols => {
+                        let payload = self.witness.judge_branch(tag, &branch);
+                        payload.map(|payload| Event::Symbols(gateway, payload, branch.span.at(0), datagram.len()))
+                    }
+                    _ => None,
+                };
+                let event = symbols.unwrap_or_else(|| Event::Frame(gateway, datagram.to_vec()));
+                self.events.add(at, ((host.to_bits() - self.lane.hosts.start) as usize, event));
+            }
+        })
+    }
+
+    fn serve(&mut self, now: Uptime, number: usize, event: Event) {
+        let ((truck, alarm), host) = (&mut self.trucks[number], self.lane.hosts.start + number as u32);
+        let send = &mut |gateway: usize, frame: Vec<u8>| {
+            if let Some(at) = self.path.cross(now, host) {
+                self.events.add(at, (number, Event::Sent(gateway, frame)));
+            }
+        };
+        let arrived = &mut |bundle| self.arrivals.push((host - FIRST_HOST, bundle));
+        let (witness, useful_bytes, wrong) = (&mut self.witness, &mut self.useful_bytes, &mut self.wrong);
+        let mut turn = Turn { now, witness, send, arrived, useful_bytes, wrong };
+        match event {
+            Event::Sent(gateway, frame) => return self.lane.send(number, self.gateways[gateway], &frame),
+            Event::Alarm(at) if at != *alarm => return,
+            Event::Alarm(_) => {
+                *alarm = NEVER;
+                truck.wake(&mut turn);
+            }
+            Event::Frame(gateway, frame) => truck.hear(&mut turn, gateway, &frame),
+            Event::Symbols(gateway, payload, leaves, bytes) => {
+                truck.hear_symbols(&mut turn, gateway, payload, leaves, bytes);
+            }
+        }
+        self.set_alarm(number);
+    }
+
+    /// An alarm that is due comes after the frames that have arrived already, as in a daemon's turn.
+    fn set_alarm(&mut self, number: usize) {
+        let (truck, alarm) = &mut self.trucks[number];
         if truck.wake_at() < *alarm {
             *alarm = truck.wake_at();
-            self.alarms.push(Reverse((*alarm, number)));
+            self.events.add(*alarm, (number, Event::Alarm(*alarm)));
         }
     }
 }

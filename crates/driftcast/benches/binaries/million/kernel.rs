@@ -22,7 +22,7 @@ const ROUNDS: usize = 3;
 pub fn measure(cores: &Cores, trucks: usize) -> [f64; ROUNDS] {
     let (mut crew, mut targets) = (Crew::default(), Vec::new());
     for lane in deal(&mut { FIRST_HOST }, trucks, LIGHT_THREADS).into_iter().map(Lane::new) {
-        let numbers = lane.ports.each_ref().map(|port| port.socket.local_addr().unwrap().port());
+        let numbers = lane.ports.each_ref().map(|port| port.number());
         let hosts = lane.hosts.clone().map(Ipv4Addr::from_bits);
         targets.extend(hosts.zip(numbers.into_iter().cycle()).map(|(host, port)| SocketAddrV4::new(host, port)));
         let (watch, mut room) = (Watch::new(), Port::room());

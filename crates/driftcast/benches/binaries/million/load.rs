@@ -1,53 +1,77 @@
-//! All the trucks of one measurement: light ones, real nodes and real daemons.
+//! All the trucks of one measurement: daemons, real nodes and light trucks, which are numbered in that order.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use driftcast::daemon::Clock;
+use driftcast::link::picks::Picks;
 use driftcast_core::sha256;
 
 use super::convoy::{Convoy, Lane};
-use super::office::{CLASS, Office};
+use super::mast::{Mast, TRUCK_PORT};
+use super::office::{self, LISTS, Office};
+use super::path::Path;
+use super::tally::Bundle;
 use super::witness::Witness;
 use crate::support::Process;
-use crate::support::crowd::{Board, Cab, Crew, Goal, RealTrucks};
+use crate::support::crowd::{Board, Cab, Crew, RealTrucks};
 
-const DAEMONS: usize = 20;
-/// One truck in this many is a real node that is always connected.
-const TRUCKS_A_REAL_NODE: usize = 100;
-/// Further real nodes take turns to be connected, in so many shifts. So each comes back this many releases behind.
-pub const SHIFTS: usize = 4;
-const REAL_NODES_A_SLEEPER: usize = 20;
-pub const LIGHT_THREADS: usize = 16;
+const DAEMONS: u32 = 20;
+/// One truck in this many is a real node, up to the most that one process has sockets for.
+const TRUCKS_A_REAL_NODE: u32 = 25;
+const MOST_REAL_NODES: u32 = 10_000;
+pub const LIGHT_THREADS: usize = 12;
 /// Each real node takes about 5 ms to apply a patch.
 const REAL_THREADS: usize = 16;
-const THREADS_A_SHIFT: usize = 3;
+const MASTS: usize = 2;
 pub const FIRST_HOST: u32 = Ipv4Addr::new(127, 1, 0, 1).to_bits();
-/// With a fixed port, a link opens no spare socket while a gateway is silent.
-const REAL_PORT: u16 = 7400;
-/// The trucks all start within this time, after a pause in which the light ones are made.
-const ARRIVAL_US: u64 = 1_000_000;
-const PREPARATION_US: u64 = 1_000_000;
+/// The trucks of a wave all start within this time.
+pub const ARRIVAL_US: u64 = 1_000_000;
 const DAEMON_LOOK_GAP: Duration = Duration::from_millis(5);
 
-/// One kind of truck.
-pub struct Kind {
-    /// How many are connected at any time.
-    pub trucks: usize,
-    pub board: Arc<Board>,
+/// Which truck is of which kind, wakes when, and takes what.
+pub struct Roster {
+    pub trucks: u32,
+    /// One truck in 20 belongs to each of so many later waves, and the rest to the first. The daemons always do.
+    pub later_waves: usize,
+    /// If this is not 0, a truck takes only the lists and one of so many other classes.
+    pub bundles: u16,
+    /// How many waves are awake.
+    pub waves: AtomicUsize,
+}
+
+impl Roster {
+    pub fn first_light(&self) -> u32 {
+        DAEMONS + self.trucks.div_ceil(TRUCKS_A_REAL_NODE).min(MOST_REAL_NODES)
+    }
+
+    pub fn is_daemon(&self, truck: u32) -> bool {
+        truck < DAEMONS
+    }
+
+    pub fn wave_of(&self, truck: u32) -> usize {
+        Some(truck as usize % 20).filter(|wave| *wave <= self.later_waves && truck >= DAEMONS).unwrap_or(0)
+    }
+
+    /// The numbers of the classes that a truck takes, unless that is all.
+    pub fn classes_of(&self, truck: u32) -> Option<impl Iterator<Item = u16> + use<>> {
+        Some((0..LISTS).chain([LISTS + (truck / 20).checked_rem(self.bundles.into())? as u16]))
+    }
+
+    pub fn picks(&self, truck: u32) -> Picks {
+        Picks::of(self.classes_of(truck).into_iter().flatten().map(|number| office::class(number).id()))
+    }
 }
 
 pub struct Load {
-    /// Light trucks, real nodes, real nodes that are behind, and daemons.
-    pub kinds: [Kind; 4],
+    pub roster: Arc<Roster>,
+    pub path: Arc<Path>,
+    /// Of the light trucks, and of the real nodes.
+    pub boards: [Arc<Board>; 2],
     pub lanes: Vec<Lane>,
-    pub started: Instant,
-    shift: Arc<AtomicUsize>,
     _crew: Crew,
-    _daemons: Vec<Process>,
 }
 
 /// Cuts `trucks` addresses from `next` on into even shares.
@@ -59,88 +83,87 @@ pub fn deal(next: &mut u32, trucks: usize, shares: usize) -> Vec<Range<u32>> {
 }
 
 impl Load {
-    /// Every truck names every gateway. The daemons are new, and the others start with what the issuer has exported.
-    pub fn start(office: &Office, trucks: usize, gateways: &[SocketAddr]) -> Self {
-        let real = trucks.div_ceil(TRUCKS_A_REAL_NODE);
-        let sleepers = real.div_ceil(REAL_NODES_A_SLEEPER);
-        let light = trucks.checked_sub(real + sleepers + DAEMONS).expect("too few trucks");
-        let kinds = [light, real, sleepers, DAEMONS].map(|trucks| Kind { trucks, board: Arc::default() });
-        let (mut crew, mut next, mut clock) = (Crew::default(), FIRST_HOST, Clock::default());
-        let peers = gateways.iter().map(|gateway| format!("peer={gateway}")).collect::<Vec<_>>().join("&");
+    /// Every truck names every gateway, and starts with the office's parcel once its wave is woken.
+    pub fn new(office: &Office, roster: Roster, path: Path, gateways: &[SocketAddr]) -> Self {
+        let (roster, path, boards) = (Arc::new(roster), Arc::new(path), <[Arc<Board>; 2]>::default());
+        let (mut crew, mut next) = (Crew::default(), FIRST_HOST + DAEMONS);
+        let masts = [(); MASTS].map(|()| Mast::new(gateways, path.clone()));
+        let peers = masts.each_ref().map(Mast::peers);
+        let link =
+            |host: u32| format!("udp://{}:{TRUCK_PORT}?{}", Ipv4Addr::from_bits(host), peers[host as usize % MASTS]);
+        masts.into_iter().for_each(|mut mast| crew.hire("mast", move || mast.turn()));
 
-        let make = |hosts: Range<u32>, parcel| {
-            let links = hosts.map(|host| format!("udp://{}:{REAL_PORT}?{peers}", Ipv4Addr::from_bits(host)));
-            RealTrucks::new(links, |now| Cab::holding(&office.trust, parcel, now))
-        };
-        let level = deal(&mut next, real, REAL_THREADS).into_iter().map(|hosts| (hosts, &office.parcel, None));
-        let behind = (0..SHIFTS)
-            .flat_map(|shift| deal(&mut next, sleepers, THREADS_A_SHIFT).into_iter().map(move |hosts| (hosts, shift)));
-        let groups = level.chain(behind.map(|(hosts, shift)| (hosts, &office.old_parcel, Some(shift))));
-        let groups: Vec<_> = std::thread::scope(|scope| {
-            let makers: Vec<_> =
-                groups.map(|(hosts, parcel, shift)| (scope.spawn(|| make(hosts, parcel)), shift)).collect();
-            makers.into_iter().map(|(maker, shift)| (maker.join().unwrap(), shift)).collect()
-        });
-        let devices: Vec<_> = (0..DAEMONS).map(|number| office.fleet.device(&format!("truck-{number}"))).collect();
-
-        let (started, first) =
-            (Instant::now() + Duration::from_micros(PREPARATION_US), clock.now().uptime + PREPARATION_US);
-        let lanes: Vec<_> = deal(&mut next, light, LIGHT_THREADS).into_iter().map(Lane::new).collect();
-        for lane in &lanes {
-            let (witness, board) = (Witness::new(&office.trust, &office.parcel, clock.now()), kinds[0].board.clone());
-            let mut convoy = Convoy::new(lane.clone(), gateways, witness, first..first + ARRIVAL_US);
-            crew.hire("light", move || convoy.turn(&board));
-        }
-        std::thread::sleep(started.saturating_duration_since(Instant::now()));
-
-        let shift = Arc::new(AtomicUsize::new(0));
-        for (mut group, own_shift) in groups {
-            let (board, shift, mut was_awake) =
-                (kinds[1 + usize::from(own_shift.is_some())].board.clone(), shift.clone(), false);
-            crew.hire("real", move || {
-                let is_awake = own_shift.is_none_or(|own| shift.load(Relaxed) % SHIFTS == own);
-                if !std::mem::replace(&mut was_awake, is_awake) && is_awake {
-                    group.wake(ARRIVAL_US);
+        let make = |hosts: Range<u32>| {
+            let mut classes = hosts.clone().map(|host| roster.classes_of(host - FIRST_HOST));
+            RealTrucks::new(hosts.map(link), |now| {
+                let mut cab = Cab::holding(&office.trust, &office.parcel, now);
+                cab.sheds_background = true;
+                if let Some(classes) = classes.next().flatten() {
+                    cab.node.take_classes(now, Some(classes.map(office::class).collect()));
+                    cab.node.relay_others(now, false);
                 }
-                !is_awake || group.turn(&board, |_, _| ())
+                cab
+            })
+        };
+        let shares = deal(&mut next, (roster.first_light() - DAEMONS) as usize, REAL_THREADS);
+        let groups: Vec<_> = std::thread::scope(|scope| {
+            let makers: Vec<_> = shares.iter().map(|hosts| scope.spawn(|| make(hosts.clone()))).collect();
+            makers.into_iter().map(|maker| maker.join().unwrap()).collect()
+        });
+        for (mut group, hosts) in groups.into_iter().zip(shares) {
+            let (board, roster, tally, mut waves) = (boards[1].clone(), roster.clone(), office.tally.clone(), 0);
+            let truck = move |number: usize| hosts.start - FIRST_HOST + number as u32;
+            crew.hire("real", move || {
+                if waves < roster.waves.load(Relaxed) {
+                    group.wake_some(ARRIVAL_US, |number| roster.wave_of(truck(number)) == waves);
+                    waves += 1;
+                }
+                group.turn(&board, |_, activation| {
+                    tally.note(tally.bundle_of(&activation.sha256).map(|bundle| (truck(activation.truck), bundle)));
+                })
             });
         }
 
-        let link = [format!("udp://[::]:0?{peers}")];
-        let spawn = |device: &crate::Device| {
-            Process::spawn(&mut device.run_command(&link), device.data.with_added_extension("log"))
-        };
-        let (daemons, board, mut seen) = (devices.iter().map(spawn).collect(), kinds[3].board.clone(), [None; DAEMONS]);
-        crew.hire("daemons", move || {
-            for (device, seen) in devices.iter().zip(&mut seen) {
-                let Some(hash) = device.active(CLASS).map(|bundle| sha256(&bundle)) else { continue };
-                match seen.replace(hash) {
-                    None => board.note([Goal::Admitted, Goal::Holds(hash)]),
-                    Some(before) => board.note((before != hash).then_some(Goal::Holds(hash))),
-                }
-            }
-            std::thread::sleep(DAEMON_LOOK_GAP);
-            false
-        });
-        Self { kinds, lanes, started, shift, _crew: crew, _daemons: daemons }
-    }
-
-    pub fn trucks(&self) -> usize {
-        self.kinds.iter().map(|kind| kind.trucks).sum()
+        let light = (roster.trucks - roster.first_light()) as usize;
+        let lanes: Vec<_> = deal(&mut next, light, LIGHT_THREADS).into_iter().map(Lane::new).collect();
+        for lane in &lanes {
+            let witness = Witness::new(&office.trust, office.payloads(), office.tally.clone(), &office.parcel);
+            let mut convoy = Convoy::new(lane.clone(), gateways, path.clone(), roster.clone(), witness);
+            let board = boards[0].clone();
+            crew.hire("light", move || convoy.turn(&board));
+        }
+        hire_daemons(&mut crew, office, roster.clone(), (FIRST_HOST..FIRST_HOST + DAEMONS).map(link).collect());
+        Self { roster, path, boards, lanes, _crew: crew }
     }
 
     /// The UDP ports of the light trucks and the real nodes.
     pub fn ports(&self) -> impl Iterator<Item = u16> {
-        let ports = self.lanes.iter().flat_map(|lane| lane.ports.iter());
-        ports.map(|port| port.socket.local_addr().unwrap().port()).chain([REAL_PORT])
+        self.lanes.iter().flat_map(|lane| lane.ports.iter()).map(|port| port.number()).chain([TRUCK_PORT])
     }
+}
 
-    pub fn count(&self, goal: Goal) -> usize {
-        self.kinds.iter().map(|kind| kind.board.count(goal)).sum()
-    }
-
-    /// One shift of real nodes loses its coverage, and the next comes back within a second.
-    pub fn change_shift(&self) {
-        self.shift.fetch_add(1, Relaxed);
-    }
+/// Only their lists are scored.
+fn hire_daemons(crew: &mut Crew, office: &Office, roster: Arc<Roster>, links: Vec<String>) {
+    let devices = Vec::from_iter((0..DAEMONS).map(|number| office.fleet.device(&format!("truck-{number}"))));
+    let parcel = office.fleet.path("first.parcel");
+    devices.iter().for_each(|device| _ = crate::support::succeeds(device.command("import").arg(&parcel)));
+    let (tally, mut daemons, mut seen) = (office.tally.clone(), Vec::new(), [[None; LISTS as usize]; DAEMONS as usize]);
+    crew.hire("daemons", move || {
+        if daemons.is_empty() && roster.waves.load(Relaxed) > 0 {
+            let spawn = |(device, link): (&crate::Device, &String)| {
+                Process::spawn(&mut device.run_command(&[link]), device.data.with_added_extension("log"))
+            };
+            daemons.extend(devices.iter().zip(&links).map(spawn));
+        }
+        for ((device, seen), truck) in devices.iter().zip(&mut seen).zip(0..) {
+            for (seen, class) in seen.iter_mut().zip(0..) {
+                let hash = device.active(office::class(class).as_str()).map(|bundle| sha256(&bundle));
+                let bundle: Option<Bundle> = hash.filter(|_| *seen != hash).and_then(|hash| tally.bundle_of(&hash));
+                tally.note(bundle.map(|bundle| (truck, bundle)));
+                *seen = hash;
+            }
+        }
+        std::thread::sleep(DAEMON_LOOK_GAP);
+        false
+    });
 }

@@ -1,59 +1,88 @@
-//! The issuer, with default stamps, and the list of revoked keys that it publishes.
+//! The issuer, and what it publishes: three lists of revoked keys, and bundles of random bytes.
 
-use driftcast_core::sha256;
+use std::path::PathBuf;
+use std::sync::Arc;
+
 use driftcast_core::statement::Trust;
+use driftcast_core::{ClassName, sha256};
 
-use super::load::SHIFTS;
-use crate::support::crowd::Goal;
+use super::tally::{Bundle, Tally};
 use crate::support::{Fleet, Process, noise, succeeds};
 
-pub const CLASS: &str = "revoked";
 pub const ISSUER_AT: &str = "127.0.0.1:7401";
-/// A truck takes longer to patch a longer list, and here a thousand real nodes share each core.
+/// The first classes are lists. Each later one gets one bundle.
+pub const LISTS: u16 = 3;
+/// A truck takes longer to patch a longer list, and here hundreds of real nodes share each core.
 const FIRST_LIST_BYTES: usize = 1_000;
-/// Too much to travel inside the release, so each truck needs symbols too.
+/// Too much to travel inside the release, so each truck needs more than the statement.
 const CHANGE_BYTES: usize = 400;
 
 pub struct Office {
     _daemon: Option<Process>,
     pub fleet: Fleet,
     pub trust: Trust,
-    pub list: Vec<u8>,
-    pub published: Vec<Goal>,
-    /// The release that was the newest when the daemon started, and one from several releases before.
+    pub tally: Arc<Tally>,
+    /// How often each list has been published.
+    revocations: [u16; LISTS as usize],
+    /// What the trucks start with.
     pub parcel: Vec<u8>,
-    pub old_parcel: Vec<u8>,
+}
+
+pub fn class(number: u16) -> ClassName {
+    format!("{}-{number}", if number < LISTS { "revoked" } else { "maps" }).parse().unwrap()
 }
 
 impl Office {
-    pub fn open() -> Self {
-        let fleet = Fleet::with(&[]);
-        let (trust, list) =
-            (driftcast::files::read_trust_file(&fleet.trust()).unwrap().trust, noise(FIRST_LIST_BYTES, 1));
-        let (published, parcel, old_parcel) = Default::default();
-        let mut office = Self { _daemon: None, fleet, trust, list, published, parcel, old_parcel };
-        office.old_parcel = office.export_after(1);
-        office.parcel = office.export_after(SHIFTS - 1);
+    /// `flags` are those of `issuer init`.
+    pub fn open(flags: &[&str]) -> Self {
+        let fleet = Fleet::with(flags);
+        let trust = driftcast::files::read_trust_file(&fleet.trust()).unwrap().trust;
+        let (tally, revocations, parcel) = Default::default();
+        let mut office = Self { _daemon: None, fleet, trust, tally, revocations, parcel };
+        (0..2 * LISTS).for_each(|number| office.revoke(number % LISTS));
+        let file = office.fleet.path("first.parcel");
+        succeeds(office.fleet.issuer("export").arg(&file));
+        office.parcel = std::fs::read(file).unwrap();
         office._daemon = Some(office.fleet.start_issuer(&[format!("udp://{ISSUER_AT}")]));
         office
     }
 
-    /// Adds to the list, and returns once `publish` has.
-    pub fn publish(&mut self, flags: &[&str]) -> Goal {
-        self.list.extend(noise(CHANGE_BYTES, self.list.len() as u64));
-        self.fleet.publish_with(CLASS, &self.list, flags);
-        self.published.push(Goal::Holds(sha256(&self.list)));
-        self.newest()
+    /// The bundle of a list that the so-manyth revocation from now makes. With 0, it is the newest.
+    pub fn list(&self, class: u16, later: u16) -> Bundle {
+        Bundle { class, place: self.revocations[usize::from(class)] + later }
     }
 
-    pub fn newest(&self) -> Goal {
-        *self.published.last().unwrap()
+    pub fn bytes_of_list(&self, Bundle { class, place }: Bundle) -> Vec<u8> {
+        let seed = |place: u16| u64::from(class) << 16 | u64::from(place);
+        let changes = (1..=place).flat_map(|place| noise(CHANGE_BYTES, seed(place)));
+        noise(FIRST_LIST_BYTES, seed(0)).into_iter().chain(changes).collect()
     }
 
-    fn export_after(&mut self, revocations: usize) -> Vec<u8> {
-        (0..revocations).for_each(|_| _ = self.publish(&["--urgent"]));
-        let file = self.fleet.path(format!("{}.parcel", self.published.len()));
-        succeeds(self.fleet.issuer("export").arg(&file));
-        std::fs::read(file).unwrap()
+    /// Adds to a list, and returns once `publish` has.
+    pub fn revoke(&mut self, class: u16) {
+        let bundle = self.list(class, 1);
+        self.revocations[usize::from(class)] += 1;
+        publish(&self.fleet, &self.tally, bundle, &self.bytes_of_list(bundle), &["--urgent"]);
+        // The issuer soon drops a payload that a slow truck may yet be pushed part of.
+        let [current, kept] = self.payloads().map(|folder| folder.join(hex::encode(self::class(class).id().0)));
+        std::fs::create_dir_all(&kept).unwrap();
+        for file in std::fs::read_dir(current).unwrap().flatten() {
+            let _ = std::fs::hard_link(file.path(), kept.join(file.file_name()));
+        }
     }
+
+    /// Where the issuer keeps its payloads, and where the earlier ones of the lists are.
+    pub fn payloads(&self) -> [PathBuf; 2] {
+        ["issuer/payloads", "kept"].map(|name| self.fleet.path(name))
+    }
+}
+
+/// Publishes the only bundle of a class that is no list.
+pub fn publish_bulk(fleet: &Fleet, tally: &Tally, class: u16, bytes: usize) {
+    publish(fleet, tally, Bundle { class, place: 0 }, &noise(bytes, u64::from(class) << 32), &[]);
+}
+
+fn publish(fleet: &Fleet, tally: &Tally, bundle: Bundle, bytes: &[u8], flags: &[&str]) {
+    tally.announce(sha256(bytes), bundle);
+    fleet.publish_with(class(bundle.class).as_str(), bytes, flags);
 }

@@ -2,6 +2,7 @@
 
 use std::io::IoSliceMut;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::slice::Chunks;
 
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 
@@ -24,6 +25,10 @@ impl Port {
         Self { socket, state }
     }
 
+    pub fn number(&self) -> u16 {
+        self.socket.local_addr().unwrap().port()
+    }
+
     pub fn room() -> Vec<u8> {
         vec![0; BATCH * MAX_DATAGRAM_BYTES]
     }
@@ -36,11 +41,16 @@ impl Port {
 
     /// Gives `take` one batch of datagrams, and returns whether that emptied the socket.
     pub fn receive(&self, room: &mut [u8], mut take: impl FnMut(&RecvMeta, &[u8])) -> bool {
+        self.receive_runs(room, |meta, datagrams| datagrams.for_each(|datagram| take(meta, datagram)))
+    }
+
+    /// The same, with those that were sent as one segmented datagram together.
+    pub fn receive_runs(&self, room: &mut [u8], mut take: impl FnMut(&RecvMeta, Chunks<'_, u8>)) -> bool {
         let mut buffers: Vec<_> = room.chunks_mut(MAX_DATAGRAM_BYTES).map(IoSliceMut::new).collect();
         let mut metas = [RecvMeta::default(); BATCH];
         let count = self.state.recv((&self.socket).into(), &mut buffers, &mut metas).unwrap_or(0);
         for (meta, buffer) in metas[..count].iter().zip(&buffers) {
-            buffer[..meta.len].chunks(meta.stride.max(1)).for_each(|datagram| take(meta, datagram));
+            take(meta, buffer[..meta.len].chunks(meta.stride.max(1)));
         }
         count < BATCH
     }

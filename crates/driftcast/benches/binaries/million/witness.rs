@@ -1,204 +1,207 @@
-//! The real node by which one thread's light trucks judge what they hear, and from which they copy their reports.
-//!
-//! It verifies each statement and symbol once. Every later copy is compared with that, byte for byte.
+//! What one thread's light trucks judge their frames by. It verifies each statement and capsule once, and compares every
+//! later copy with that, byte for byte. Each symbol is checked against its signed root.
 
-use driftcast_core::node::{LinkConfig, LinkId, LinkKind};
-use driftcast_core::payload::{Branch, Tree};
-use driftcast_core::statement::{Release, Trust};
-use driftcast_core::wire::{self, Advert, Part, PeerState, Request};
-use driftcast_core::{Bytes, Now, Version};
+use std::collections::{BTreeMap, HashMap};
+use std::path::PathBuf;
+use std::sync::Arc;
 
-use crate::support::crowd::{Activation, Cab};
+use driftcast_core::capsule::{Shape, Shard, Solver};
+use driftcast_core::parcel::Parcel;
+use driftcast_core::payload::{Branch, PayloadSpec, Tree};
+use driftcast_core::statement::{Assembly, Head, Kind, Release, Statement, Trust};
+use driftcast_core::wire::{Advert, Inventory, Synopsis};
+use driftcast_core::{ClassId, Version, sha256};
 
-const WIRE: LinkConfig = LinkConfig { kind: LinkKind::Wire, rate_bps: 10_000_000_000, mtu: 1_400, frame_overhead: 28 };
-/// So many parts with symbols are remembered. A push has the same for everyone, and any others are verified.
-const KNOWN_BRANCHES: usize = 16;
+use super::tally::{Bundle, Tally};
 
-/// What the real node said in a report.
-#[derive(Default)]
-pub struct Report {
-    pub state: PeerState,
-    pub advert: Advert,
-    pub requests: Vec<Request>,
-}
+/// A place among the witness's releases, states, capsules or payloads.
+pub type Number = u32;
 
-/// One release of the fleet's only class.
-pub struct Step {
-    pub release: Release,
-    pub digest: u32,
-    /// The report of a node that has the release before, and has just heard of this one.
-    pub asking: Report,
-    /// The report of one that has activated it. `None` until the witness has.
-    pub level: Option<Report>,
-    /// The trees of the payloads that `asking` asks for, by their tags.
-    trees: Vec<([u8; 2], Tree)>,
-    branches: Vec<Vec<u8>>,
-}
-
-/// What a piece of a statement completes.
+/// What a statement turns out to be.
 #[derive(Clone, Copy)]
 pub enum News {
-    None,
-    Step(usize),
+    Release(Number),
     Heartbeat(Version),
+    Root,
+}
+
+/// One release for each class. Many trucks know the same, or hold the same.
+pub struct State {
+    pub releases: BTreeMap<ClassId, Number>,
+    /// What a node that knows them says, apart from its heartbeat.
+    pub advert: Advert,
+    pub synopsis: Synopsis,
+}
+
+/// The shards of one shape, and what they give once they are enough: a release, and so many bytes of its payload.
+#[derive(Default)]
+struct Capsule {
+    shards: BTreeMap<u8, Vec<u8>>,
+    content: Option<(Number, u64)>,
 }
 
 pub struct Witness {
-    cab: Cab,
-    ear: LinkId,
     trust: Trust,
-    /// What `cab` started with.
-    parcel: Vec<u8>,
-    /// Each frame that it has heard since, with the step that it then knew.
-    heard: Vec<(usize, Vec<u8>)>,
-    /// The parts that claim to bring a whole release, each with its step if it does.
-    capsules: Vec<(Vec<u8>, Option<usize>)>,
-    pub steps: Vec<Step>,
-    pieces: Vec<(Bytes, News)>,
+    /// Where the issuer's payloads are.
+    folders: [PathBuf; 2],
+    pub tally: Arc<Tally>,
+    pub releases: Vec<(Release, Bundle)>,
+    pub states: Vec<State>,
+    pub payloads: Vec<(PayloadSpec, Tree)>,
+    by_head: HashMap<Vec<u8>, (Statement, News)>,
+    by_tag: HashMap<[u8; 2], Vec<Number>>,
+    by_releases: BTreeMap<BTreeMap<ClassId, Number>, Number>,
+    /// The state that a state and a release lead to.
+    steps: HashMap<(Number, Number), Number>,
+    capsules: BTreeMap<Shape, Capsule>,
 }
 
-impl Step {
-    pub fn symbols_needed(&self) -> usize {
-        self.asking.requests.iter().flat_map(|request| &request.needs).map(|&need| usize::from(need)).sum()
+impl State {
+    pub fn digest(&self) -> u32 {
+        u32::from_be_bytes(self.advert.digest) ^ self.advert.epoch
     }
 }
 
 impl Witness {
-    pub fn new(trust: &Trust, parcel: &[u8], now: Now) -> Self {
-        let ((cab, ear), trust, parcel) = (listener(trust, parcel, now), trust.clone(), parcel.to_vec());
-        let mut witness = Self {
-            cab,
-            ear,
-            trust,
-            parcel,
-            heard: Vec::new(),
-            capsules: Vec::new(),
-            steps: Vec::new(),
-            pieces: Vec::new(),
+    /// Returns it with the state of a truck that has the parcel.
+    pub fn new(trust: &Trust, folders: [PathBuf; 2], tally: Arc<Tally>, parcel: &[u8]) -> (Self, Number) {
+        let (releases, states, payloads, by_head, by_tag, by_releases, steps, capsules) = Default::default();
+        let trust = trust.clone();
+        let mut witness =
+            Self { trust, folders, tally, releases, states, payloads, by_head, by_tag, by_releases, steps, capsules };
+        let mut state = witness.state_of(BTreeMap::new());
+        for statement in Parcel::from_bytes(parcel).unwrap().statements {
+            if let Some(News::Release(release)) = witness.judge(statement) {
+                state = witness.after(state, release);
+            }
+        }
+        (witness, state)
+    }
+
+    pub fn release(&self, number: Number) -> &Release {
+        &self.releases[number as usize].0
+    }
+
+    pub fn state(&self, number: Number) -> &State {
+        &self.states[number as usize]
+    }
+
+    /// The state with this release too, unless it has a later one.
+    pub fn after(&mut self, state: Number, release: Number) -> Number {
+        if let Some(&next) = self.steps.get(&(state, release)) {
+            return next;
+        }
+        let mut releases = self.state(state).releases.clone();
+        let held = releases.entry(self.release(release).class.id()).or_insert(release);
+        *held = if self.release(*held).version < self.release(release).version { release } else { *held };
+        let next = self.state_of(releases);
+        *self.steps.entry((state, release)).or_insert(next)
+    }
+
+    /// `None` if the issuer did not sign the statement that has these pieces.
+    pub fn judge_pieces(&mut self, pieces: &[&[u8]]) -> Option<News> {
+        if let Some((known, news)) = self.by_head.get(pieces[0]) {
+            return known.pieces().iter().eq(pieces.iter().copied()).then_some(*news);
+        }
+        let mut assembly = [Assembly::new(&Head::parse(pieces[0]).ok()?)];
+        pieces[1..].iter().try_for_each(|piece| Assembly::offer(&mut assembly, piece).map(drop))?;
+        let [assembly] = assembly;
+        self.judge(assembly.finish()?)
+    }
+
+    /// Returns whether the shard is genuine, as far as those of its capsule have come.
+    pub fn judge_shard(&mut self, shard: &Shard<'_>) -> bool {
+        let capsule = self.capsules.entry(shard.shape).or_default();
+        if let Some(known) = capsule.shards.get(&shard.point) {
+            return known == shard.bytes;
+        }
+        let (others, count) = (Vec::from_iter(capsule.shards.values().cloned()), shard.shape.symbols(0));
+        capsule.shards.insert(shard.point, shard.bytes.to_vec());
+        let others = others.iter().filter_map(|bytes| Shard::parse(bytes));
+        let shards = Vec::from_iter(std::iter::once(*shard).chain(others).take(count));
+        if shards.len() < count {
+            return true;
+        }
+        let content = Solver::new(&[], &shards).and_then(|solver| self.open(shard.shape, solver));
+        self.capsules.get_mut(&shard.shape).unwrap().content = content;
+        content.ok_or_else(|| eprintln!("a capsule is wrong: {:?}", shard.shape)).is_ok()
+    }
+
+    /// The release in a capsule, and how many of its payload's last bytes come with it.
+    pub fn content(&self, shape: Shape) -> Option<(Number, u64)> {
+        self.capsules.get(&shape)?.content
+    }
+
+    /// The payload that a branch is a genuine part of, if its release is known.
+    pub fn judge_branch(&mut self, tag: [u8; 2], branch: &Branch<'_>) -> Option<Number> {
+        self.by_tag.get(&tag)?.iter().copied().find(|it| self.payloads[*it as usize].1.verify(branch).is_ok())
+    }
+
+    pub fn payload_of(&self, spec: &PayloadSpec) -> Number {
+        *self.by_tag[&spec.id.tag()].iter().find(|it| self.payloads[**it as usize].0 == *spec).unwrap()
+    }
+
+    fn judge(&mut self, statement: Statement) -> Option<News> {
+        if let Some((_, news)) = self.by_head.get(&statement.pieces()[0][..]).filter(|(known, _)| *known == statement) {
+            return Some(*news);
+        }
+        let news = match statement.head().kind {
+            Kind::Heartbeat => News::Heartbeat(self.trust.verify_heartbeat(&statement).ok()?.counter),
+            Kind::Root => self.trust.roots().contains(&statement).then_some(News::Root)?,
+            _ => {
+                let release = self.trust.verify_release(&statement).ok()?;
+                for spec in release.payloads() {
+                    let numbers = self.by_tag.entry(spec.id.tag()).or_default();
+                    if numbers.iter().all(|it| self.payloads[*it as usize].0 != *spec) {
+                        numbers.push(self.payloads.len() as Number);
+                        self.payloads.push((*spec, Tree::new(spec)));
+                    }
+                }
+                let bundle = self.tally.bundle_of(&release.sha256)?;
+                self.releases.push((release, bundle));
+                News::Release(self.releases.len() as Number - 1)
+            }
         };
-        witness.take_stock(now);
-        witness.steps[0].level = Some(witness.report(now));
-        witness
+        self.by_head.insert(statement.pieces()[0].to_vec(), (statement, news));
+        Some(news)
     }
 
-    /// `None` if the issuer did not sign this piece of `frame`.
-    pub fn judge_piece(&mut self, now: Now, frame: &[u8], piece: &[u8]) -> Option<News> {
-        let find = |pieces: &[(Bytes, News)]| pieces.iter().rev().find(|(known, _)| known == piece).map(|it| it.1);
-        find(&self.pieces).or_else(|| {
-            // Symbols are left out, so that the next report shows what a node lacks without them.
-            self.hear(now, &statements_in(frame));
-            find(&self.pieces)
-        })
+    fn open(&mut self, shape: Shape, solver: Solver) -> Option<(Number, u64)> {
+        let earlier =
+            self.releases.iter().rev().map(|(release, _)| release).filter(|it| shape.may_be_of(it.class.id()));
+        let unpacked = earlier.map(|it| Some(&**it)).chain([None]).map(|it| Statement::unpack(solver.statement(), it));
+        let statement = unpacked.flatten().find(|statement| self.trust.verify_release(statement).is_ok())?;
+        let News::Release(number) = self.judge(statement)? else { return None };
+        let release = self.release(number);
+        let (spec, ending) = (release.capsule_payload()?.0, solver.with_tail(&release.tail).payload());
+        let folders = self.folders.iter().map(|folder| folder.join(hex::encode(release.class.id().0)));
+        let files = folders.flat_map(std::fs::read_dir).flatten().flatten();
+        let mut files = files.filter_map(|file| std::fs::read(file.path()).ok());
+        let is_signed = |bytes: &[u8]| bytes.ends_with(&ending) && spec.matches(&sha256(bytes));
+        files.any(|bytes| is_signed(&bytes)).then_some((number, ending.len() as u64))
     }
 
-    /// Whether a branch, whose bytes are `part`, is genuine. `None` if a truck at that step does not ask for its payload.
-    pub fn judge_branch(&mut self, now: Now, step: usize, part: &[u8], tag: [u8; 2], branch: &Branch) -> Option<bool> {
-        let step = &mut self.steps[step];
-        if step.branches.iter().any(|known| known == part) {
-            return Some(true);
+    fn state_of(&mut self, releases: BTreeMap<ClassId, Number>) -> Number {
+        if let Some(&number) = self.by_releases.get(&releases) {
+            return number;
         }
-        let (_, tree) = step.trees.iter_mut().find(|(known, _)| *known == tag)?;
-        let is_genuine = tree.verify(branch).is_ok();
-        step.branches.extend((is_genuine && step.branches.len() < KNOWN_BRANCHES).then(|| part.to_vec()));
-        if step.level.is_none() {
-            self.hear(now, part);
-        }
-        Some(is_genuine)
-    }
-
-    /// The step that a real node activates from this part alone, if there is one.
-    pub fn judge_capsule(&mut self, now: Now, part: &[u8]) -> Option<usize> {
-        if let Some((_, step)) = self.capsules.iter().rev().find(|(known, _)| known == part) {
-            return *step;
-        }
-        // The release may be new, or have come by a truck's link already.
-        let release = (0..self.steps.len()).rev().take(2).find_map(|before| self.open_capsule(now, before, part));
-        let step = release.and_then(|release| {
-            self.hear(now, &wire::statement_frames(release.statement(), usize::MAX)?.concat());
-            self.hear(now, part);
-            self.steps.iter().position(|step| step.release.version == release.version)
-        });
-        self.capsules.push((part.to_vec(), step));
-        step
-    }
-
-    fn open_capsule(&self, now: Now, before: usize, part: &[u8]) -> Option<Release> {
-        let (mut twin, ear) = listener(&self.trust, &self.parcel, now);
-        self.heard
-            .iter()
-            .filter(|(step, _)| *step <= before)
-            .for_each(|(_, frame)| _ = take_in(&mut twin, now, ear, frame));
-        take_in(&mut twin, now, ear, part).pop()?;
-        twin.node.newest_releases().next().cloned()
-    }
-
-    fn hear(&mut self, now: Now, frame: &[u8]) {
-        let mut activations = take_in(&mut self.cab, now, self.ear, frame);
-        self.take_stock(now);
-        self.heard.push((self.steps.len() - 1, frame.to_vec()));
-        if let Some(activation) = activations.pop() {
-            let (level, step) = (self.report(now), self.steps.last_mut().unwrap());
-            assert!(activation.sha256 == step.release.sha256, "the wrong bytes became active");
-            step.level = Some(level);
-        }
-    }
-
-    fn take_stock(&mut self, now: Now) {
-        let release = self.cab.node.newest_releases().next().unwrap().clone();
-        let mut statements = vec![(release.statement().clone(), News::Step(self.steps.len()))];
-        statements.extend(self.cab.node.heartbeat().map(|it| (it.statement().clone(), News::Heartbeat(it.counter))));
-        for (statement, news) in statements {
-            let (last, others) = statement.pieces().split_last().unwrap();
-            if self.pieces.iter().all(|(known, _)| known != last) {
-                self.pieces.extend(others.iter().map(|piece| (piece.clone(), News::None)));
-                self.pieces.push((last.clone(), news));
-            }
-        }
-        if self.steps.last().is_none_or(|step| step.release.version < release.version) {
-            let (asking, digest) = (self.report(now), self.cab.node.digest());
-            let payloads = release.segments.iter().chain([&release.checkpoint.payload]);
-            let asked = payloads.filter(|spec| asking.requests.iter().any(|request| request.tag == spec.id.tag()));
-            let trees = asked.map(|spec| (spec.id.tag(), Tree::new(spec))).collect();
-            self.steps.push(Step { release, digest, asking, level: None, trees, branches: Vec::new() });
-        }
-    }
-
-    /// How the node greets a new peer.
-    fn report(&mut self, now: Now) -> Report {
-        let (link, mut frame, mut report) = (self.cab.node.add_link(now, WIRE), Vec::new(), Report::default());
-        let uptime = self.cab.node.send_at(link).unwrap().max(now.uptime);
-        self.cab.node.poll_frame(Now { uptime, ..now }, link, &mut frame).expect("a new wire greets its peer");
-        self.cab.node.remove_link(link);
-        for part in wire::parts(&frame) {
-            match part {
-                Part::PeerState(state) => report.state = state,
-                Part::Advert(advert) => report.advert = advert,
-                Part::Request(request) => report.requests.push(request),
-                _ => {}
-            }
-        }
-        report
+        let newest = Vec::from_iter(releases.iter().map(|(id, it)| (*id, self.release(*it).version)));
+        let urgent = releases.iter().map(|(id, it)| (*id, self.release(*it).urgent));
+        let (epoch, urgent) = (self.trust.epoch(), Vec::from_iter(urgent.filter(|it| it.1 != Version::NONE)));
+        let synopsis = Synopsis {
+            urgent_digest: digest_of(&(epoch, &urgent)),
+            newest_urgent: urgent.iter().map(|it| it.1).fold(Version::new(epoch, 0), Version::max),
+            ..Synopsis::default()
+        };
+        let (digest, gives) = (digest_of(&newest), (1 << newest.len()) - 1);
+        let inventory = Some(Inventory { after: None, more: false, gives, newest });
+        let advert = Advert { digest, epoch, inventory, ..Advert::default() };
+        self.by_releases.insert(releases.clone(), self.states.len() as Number);
+        self.states.push(State { releases, advert, synopsis });
+        self.states.len() as Number - 1
     }
 }
 
-fn listener(trust: &Trust, parcel: &[u8], now: Now) -> (Cab, LinkId) {
-    let mut cab = Cab::holding(trust, parcel, now);
-    let ear = cab.node.add_link(now, WIRE);
-    (cab, ear)
-}
-
-fn take_in(cab: &mut Cab, now: Now, ear: LinkId, frame: &[u8]) -> Vec<Activation> {
-    cab.node.receive(now, ear, frame);
-    cab.settle(now)
-}
-
-/// A frame with only the statements of this one.
-pub fn statements_in(frame: &[u8]) -> Vec<u8> {
-    let mut statements = Vec::new();
-    for part in wire::parts(frame) {
-        if let Part::Head(piece) | Part::Piece(piece) = part {
-            wire::write_piece(&mut statements, matches!(part, Part::Head(_)), piece);
-        }
-    }
-    statements
+fn digest_of(value: &impl serde::Serialize) -> [u8; 4] {
+    *sha256(&postcard::to_allocvec(value).unwrap()).first_chunk().unwrap()
 }
