@@ -84,6 +84,8 @@ impl Plain {
     pub fn announce(&mut self, counters: &mut Counters) -> Vec<usize> {
         self.next_statement = self.statements.len() - 1;
         self.begin_statement(counters);
+        // It comes again after one cycle. In a busy stream, whoever had lost it could otherwise use none of its symbols.
+        self.cycles = self.symbols.as_ref().map(|(_, rhythm)| rhythm.cycles_per_statement.saturating_sub(1));
         self.frames.iter().map(Vec::len).collect()
     }
 
