@@ -56,7 +56,9 @@ pub fn rungs(release: &Release, typical: Group, view: View<'_>, listeners: Liste
     let in_log = payloads(release).take(release.segments.len()).map(|(spec, newer_bytes)| newer_bytes + spec.len);
     let in_log = in_log.map(|bytes| (if is_made_urgent { fewer } else { behind }, bytes.min(log_bytes)));
     let last = last.into_iter().chain(in_log).map(|(group, bytes)| Rung { group, last_bytes: Some(bytes) });
-    let whole = is_stranding.then_some(fewer).or((!listeners.are_enrolled).then_some(behind));
+    // Very few have begun with a version that was undone, so they slow a step that many lack only for its first ten minutes.
+    let stranded = if typical_bytes == 0 || typical.is_young { fewer } else { Group { rank: behind.rank, ..fewer } };
+    let whole = is_stranding.then_some(stranded).or((!listeners.are_enrolled).then_some(behind));
     last.chain(whole.map(|group| Rung { group, last_bytes: None })).collect()
 }
 
