@@ -12,7 +12,7 @@ from rigs.wires import device, done, fleet, has, issuer, need, publish, status
 FOUNTAIN_PARTS = (0x08, 0x09)
 THIS, EARLIER = wires.BIN, os.environ.get("DRIFTCAST_8E85C00", "")
 need(os.path.isfile(EARLIER), "DRIFTCAST_8E85C00 must name the earlier program")
-fleet()
+fleet("--oldest-program 0.2")
 bundles = {f"zone{n}": os.urandom(100) for n in range(50)}
 for name, data in bundles.items():
     publish(name, data)

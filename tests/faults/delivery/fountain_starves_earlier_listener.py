@@ -12,7 +12,7 @@ from rigs.cluster import CONTROL, active, done, must, need, publish, start, unti
 FOUNTAIN_PARTS = (0x08, 0x09)
 THIS, EARLIER = cluster.BIN, os.environ.get("DRIFTCAST_8E85C00", "")
 need(os.path.isfile(EARLIER), "DRIFTCAST_8E85C00 must name the earlier program")
-must("issuer init A --stamp-bits 4")
+must("issuer init A --stamp-bits 4 --oldest-program 0.2")
 bundles = {f"zone{n}": os.urandom(200_000) for n in range(44)}
 for name, data in bundles.items():
     publish("A", name, data)

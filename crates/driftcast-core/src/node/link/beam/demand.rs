@@ -21,10 +21,10 @@ const PASSED_PART: f64 = 1e-3;
 const SHORTCUT_SHARE: f64 = 0.125;
 /// A shortcut's head start lasts until it has sent this many times what most listeners lack.
 const HEAD_START_ROUNDS: u64 = 3;
-/// A stream that opens with its checkpoint also serves newcomers, so it is cut as if listeners lacked one part in this
+/// A long stream also serves those who are far behind or new, so it is cut as if listeners lacked one part in this
 /// many, or this many times what is typical if that is less.
-const OPENING_PARTS: u64 = 32;
-const OPENING_LAGS: u64 = 4;
+const STREAM_PARTS: u64 = 32;
+const STREAM_LAGS: u64 = 4;
 /// Whoever misses one root of a chain waits for the whole chain to come round, so each is sent this many times in a row.
 const ROOT_REPEATS: usize = 2;
 
@@ -275,15 +275,13 @@ impl<'a> DemandBuilder<'a> {
             let lacked = Vec::from_iter(lacked);
             let typical_bytes = part(typical_bytes(release));
             let urgent = urgent.map(|it| (it, typical_bytes.min(most_bytes(Lack::News)))).filter(|it| it.1 > 0);
-            let has_newcomers = release.opens_with_checkpoint && lacked.contains(&spec.len);
             let is_claimed_whole =
                 rungs.iter().zip(&lacked).any(|it| it.0.group.lack == Lack::News && *it.1 == spec.len);
             let need_bytes = match role {
                 _ if newer_bytes > 0 || (is_claimed_whole && typical_bytes == 0) => spec.len,
                 Role::Passed(Sequel::Appended(bytes)) => bytes,
                 Role::Staged(Some(bytes)) => part(bytes),
-                _ if has_newcomers => typical_bytes.max((spec.len / OPENING_PARTS).min(OPENING_LAGS * typical_bytes)),
-                _ => typical_bytes,
+                _ => typical_bytes.max((spec.len / STREAM_PARTS).min(STREAM_LAGS * typical_bytes)),
             };
             let mut item = Item { payload: Some(*spec), need_bytes, ..alone() };
             let is_newest = !matches!(role, Role::Shortcut(_) | Role::Passed(Sequel::Dear) | Role::Staged(_));
