@@ -21,7 +21,7 @@ LINKS = {
     "radio": None,
 }
 TRUCKS = {f"{link}-{kind}": (link, kind) for link in LINKS for kind in KINDS if (link, kind) != ("web", "old")}
-fleet()
+fleet("--oldest-program 0.2")
 general = publish("list", os.urandom(SIZE))
 beam = "udp://127.0.0.1:0?direction=send&rate=500kbit" + "".join(f"&peer=127.0.0.1:760{n}" for n in range(len(KINDS)))
 start(f"issuer run iss --link=udp://127.0.0.1:7000 --link={beam} --mirror mirror", "iss")

@@ -14,7 +14,7 @@ from rigs.wires import BIN, done, has, until
 OLD, devices = earlier("DRIFTCAST_8E85C00"), {}
 FLEETS = {"new": (BIN, OLD, "127.0.0.1"), "old": (OLD, BIN, "127.0.0.2")}
 for fleet, (own, other, host) in FLEETS.items():
-    must(f"issuer init {fleet} --stamp-bits 8", own)
+    must(f"issuer init {fleet} --stamp-bits 8" + " --oldest-program 0.2" * (own == BIN), own)
     links = f"7000?peer={host}:7001", "7002?rate=900kbit", f"0?peer={host}:7003&direction=send&rate=200kbit&mtu=256"
     start(f"issuer run {fleet} " + " ".join(f"--link=udp://{host}:{link}" for link in links), own)
     for role, program, *links in (
