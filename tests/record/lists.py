@@ -25,7 +25,7 @@ import time
 import traceback
 import urllib.parse
 
-ALL = 'kill,term,pause,cut,power,restore,floor,lose,outage,flaky,brestore,rotate,damage,nodata'
+ALL = 'kill,term,pause,cut,power,restore,floor,lose,outage,flaky,brestore,rotate,revoke,damage,nodata,full'
 ap = argparse.ArgumentParser()
 ap.add_argument('program'), ap.add_argument('record'), ap.add_argument('--bucket', action='store_true')
 ap.add_argument('--seed', type=int, default=1), ap.add_argument('--load', type=float, default=60), ap.add_argument('--faults', default=ALL)
@@ -199,7 +199,7 @@ def look_up(m, one, by_command):
     else:
         code, got = m.ask('GET', path_of(one))
     if 'listed' in got:
-        rec('lookup', m=m.name, id=one, t0=t0, code=code, via='cli' if by_command else 'http', lacks=bool(before) and before == missing(), **got)
+        rec('lookup', m=m.name, id=one, t0=t0, code=code, via='cli' if by_command else 'http', lacks=bool(before) and (got['version'] or 0) < before == missing(), **got)  # the status may trail the answer
 
 
 def reader(m, r):
@@ -271,8 +271,11 @@ def suffer(kind, m, r):
         with rig.Door.lock:
             rig.Door.objects.clear(), rig.Door.objects.update(backup)
         [one.cli('issuer', 'status', one.data) for one in ISSUERS]
-    elif kind == 'rotate':
-        code, _, error = m.cli('issuer', 'rotate', m.data, '--key', 'root.key', '--unheard')
+    elif kind == 'full':
+        sh(f'fallocate -l $(($(df -B1 --output=avail {m.name} | tail -1) - 2000000)) {m.name}/filler; head -c 99M /dev/zero >>{m.name}/filler 2>/dev/null; true')
+        linger(8), os.remove(f'{m.name}/filler'), sh(f'sync -f {m.name}')
+    elif kind in ('rotate', 'revoke'):
+        code, _, error = m.cli('issuer', kind, m.data, '--key', 'root.key', '--unheard')
         rec('rotated', code=code, error=error[-400:])
         for key in glob.glob(f'{m.data}/keys/*.key'):
             for other in ISSUERS:
@@ -307,8 +310,8 @@ rec('run', arguments=vars(A), first=untouched, batch_s=BATCH_S)
 [m.start() for m in ISSUERS + DEVICES], loading.set(), reading.set()
 readers = [thread(reader, m, random.Random(R.random())) for m in DEVICES]
 load = [thread(writer, random.Random(R.random())) for _ in range(A.writers)]
-load += [thread(nemesis, random.Random(R.random()), DEVICES, 'kill term pause cut cut power power restore floor nodata damage damage'.split(), 3) for _ in range(2)]
-load += [thread(nemesis, random.Random(R.random()), ISSUERS, 'kill term pause cut power power restore floor rotate'.split() + 'outage outage outage flaky brestore lose'.split() * A.bucket, 3)]
+load += [thread(nemesis, random.Random(R.random()), DEVICES, 'kill term pause cut cut power power restore floor nodata damage damage full'.split(), 3) for _ in range(2)]
+load += [thread(nemesis, random.Random(R.random()), ISSUERS, 'kill term pause cut power power restore floor rotate revoke full'.split() + 'outage outage outage flaky brestore lose'.split() * A.bucket, 3)]
 time.sleep(A.load), loading.clear(), [one.join() for one in load], rec('quiet')
 
 
