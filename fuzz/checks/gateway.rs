@@ -7,9 +7,11 @@ use std::sync::Arc;
 use arbitrary::Arbitrary;
 use driftcast::link::control::{self, Control, Terms};
 use driftcast::link::cookie::Cookies;
+use driftcast::link::gateway::stock::Storekeeper;
 use driftcast::link::gateway::{Bulletin, Desk, Editions, Editor, Pass, Shared, Target, saved};
 use driftcast::link::seal::Seal;
 use driftcast_core::node::{LinkConfig, LinkKind};
+use driftcast_core::wire::draw::{Ask, Draw, Run};
 
 use super::scene::SCENE;
 use super::support::station::Station;
@@ -28,6 +30,7 @@ pub struct Office {
     pub is_paced: bool,
     editor: Editor,
     editions: Editions,
+    storekeeper: Storekeeper,
     desk: Desk,
 }
 
@@ -40,8 +43,8 @@ impl Office {
         let shared = Arc::new(Shared::new(link, Bulletin::new(Cookies::new(&[file.len() as u8; 64])), u64::MAX));
         let told = saved::read(file, &shared.rows, station.now.uptime).unwrap_or_else(|| station.node.told());
         let (editor, desk) = (Editor::new(&told, &shared), Desk::new(shared.clone(), 1));
-        let mut office =
-            Self { station, shared, sent: Vec::new(), is_paced: false, editor, editions: Editions::default(), desk };
+        let (sent, is_paced, editions, storekeeper) = Default::default();
+        let mut office = Self { station, shared, sent, is_paced, editor, editions, storekeeper, desk };
         office.pass(0);
         office
     }
@@ -72,6 +75,7 @@ impl Office {
         let now = self.station.now.uptime;
         // The first edit may order a stock.
         for _ in 0..2 {
+            self.storekeeper.keep(&mut self.station.node, self.station.now, &self.shared.stockroom);
             self.editor.edit(&mut self.station.node, now, &self.shared);
             self.station.run_jobs();
         }
@@ -81,8 +85,16 @@ impl Office {
             self.editions.fill(now, &self.shared, &mut self.desk.outbox);
             self.collect();
         }
-        while self.desk.fill(now) {
+        loop {
+            let batch = self.desk.counter.fill(now);
+            let frames =
+                Vec::from_iter(batch.iter().flat_map(|(to, it)| it.frames().map(|frame| (*to, frame.to_vec()))));
+            let has_sent = self.desk.fill(now) || !frames.is_empty();
+            self.sent.extend(frames);
             self.collect();
+            if !has_sent {
+                break;
+            }
         }
     }
 
@@ -104,7 +116,9 @@ impl Office {
     }
 
     fn collect(&mut self) {
-        self.sent.extend(std::mem::take(&mut self.desk.outbox).datagrams().map(|(to, frame)| (to, frame.to_vec())));
+        for outbox in [std::mem::take(&mut self.desk.outbox), self.desk.counter.take_said(self.station.now.uptime)] {
+            self.sent.extend(outbox.datagrams().map(|(to, frame)| (to, frame.to_vec())));
+        }
     }
 }
 
@@ -138,6 +152,13 @@ enum Step {
         edits: Vec<Edit>,
     },
     Restart(Vec<Edit>),
+    /// Asks twice for leaves of a genuine payload, since the first ask only has them minted.
+    Draw {
+        from: u8,
+        release: u8,
+        terms: (bool, u16, u32),
+        runs: Vec<(u32, u8, u8, u8)>,
+    },
 }
 
 /// No address that has not echoed a cookie becomes a row, or is sent more than it sent. Each row is counted once.
@@ -184,6 +205,18 @@ pub fn gateway(data: &[u8]) {
                 let digest = Terms::digest_of(office.station.node.digest());
                 let ack = Control::Ack { token: tokens.get(&few(pushed)).copied().unwrap_or_default(), digest };
                 heard = Some((from.unwrap_or(pushed), edited(&ack.to_frame(), &edits)));
+            }
+            Step::Draw { from, release, terms: (is_urgent, mtu, left_kb), runs } => {
+                let tag = pick(&SCENE.releases, release).payloads().next().map_or([0; 4], |spec| spec.id.tag());
+                let runs =
+                    runs.into_iter().map(|(first, shift, more, top)| Run { first: first >> (shift % 32), more, top });
+                let mut frame = Vec::new();
+                Draw::Ask(Ask { tag, is_urgent, mtu, left_kb, runs: runs.collect() }).write(&mut frame);
+                for _ in 0..2 * usize::from(admitted.contains(&few(from))) {
+                    office.take(few(from), &frame);
+                    office.pass(100_000);
+                }
+                heard = Some((from, frame));
             }
             Step::Restart(edits) => {
                 office.pass(0);

@@ -116,7 +116,8 @@ impl Drawer {
         let geometry = want.lack.geometry();
         let per_frame = (self.config.mtu.saturating_sub(PROOF_BYTES) / geometry.symbol_size).max(1);
         let frame_bytes = per_frame * geometry.symbol_size + PROOF_BYTES + self.config.frame_overhead;
-        let paid_bytes = want.most_bytes.saturating_sub(self.flight.bytes());
+        // Proofs and padding may take an eighth more than usual.
+        let paid_bytes = (want.most_bytes / 9 * 8).saturating_sub(self.flight.bytes());
         let frames = self.flight.room_bytes(now, want.is_urgent).min(paid_bytes) as usize / frame_bytes;
         let most = (frames.min(Ask::MAX_BYTES / (per_frame * geometry.symbol_size)) as u32, per_frame as u32);
         let (mut runs, is_short) = picking::pick(want, self.flight.leaves_of(want.tag), most);

@@ -17,6 +17,8 @@ const KEPT_US: u64 = 60_000_000;
 pub struct Commons {
     /// How many wires the node has.
     pub wires: usize,
+    /// See [`Node::forward_to_at_most`](super::Node::forward_to_at_most).
+    pub most_forwarded_wires: usize,
     seed: u64,
     limit_bytes: u64,
     held_bytes: u64,
@@ -29,7 +31,13 @@ impl Commons {
     /// `memory_bytes` is the device's limit.
     pub fn new(memory_bytes: u64, seed: u64) -> Self {
         let (subtrees, ages) = Default::default();
-        Self { wires: 0, seed, limit_bytes: memory::for_commons(memory_bytes), held_bytes: 0, subtrees, ages }
+        let limit_bytes = memory::for_commons(memory_bytes);
+        Self { wires: 0, most_forwarded_wires: usize::MAX, seed, limit_bytes, held_bytes: 0, subtrees, ages }
+    }
+
+    /// Whether wires may be sent what has come of a payload that is not whole.
+    pub fn may_forward(&self) -> bool {
+        self.wires <= self.most_forwarded_wires
     }
 
     /// Decides where the wires start. `None` if the node has too few wires or too little memory to keep a commons.

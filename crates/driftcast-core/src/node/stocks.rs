@@ -28,6 +28,12 @@ impl Node {
         }
     }
 
+    /// While the node has more wires than this, it serves them only whole payloads. Passing on what has come so far costs
+    /// so much for each wire that a crowd would keep the rest from arriving.
+    pub fn forward_to_at_most(&mut self, wires: usize) {
+        self.state.mints.commons.most_forwarded_wires = wires;
+    }
+
     /// The payloads that guests may ask for.
     pub fn supplies(&mut self, now: Uptime) -> Vec<Supply> {
         let view = self.state.for_links().0;

@@ -132,6 +132,29 @@ fn a_wire_that_is_forwarded_to_costs_little_memory() {
 }
 
 #[test]
+fn a_node_with_too_many_wires_serves_them_only_whole_payloads() {
+    let mut signer = Signer::new(1400, 0);
+    let published = signer.whole("maps", &noise(1, 400_000), false);
+    let (spec, mut gateway) = (published.payloads[0].0, Device::new(&signer, 1, wire()));
+    gateway.hear_statement(published.release.statement());
+    gateway.node.forward_to_at_most(2);
+    let (symbols, map) =
+        (spec.geometry().block_symbols, LeafMap { len: spec.geometry().leaves(), ..LeafMap::default() });
+    let request = Request { map, ..insistent_request(&spec, 100, false) };
+    for (leaves, is_served) in
+        [(0..symbols - 20, true), (symbols..symbols + 1, false), (symbols + 1..symbols + 30, true)]
+    {
+        published.frames(leaves).iter().for_each(|frame| gateway.hear(frame));
+        let (links, mut sent_bytes) = ([add_asker(&mut gateway, &request)], [0]);
+        for _turn in 0..10 {
+            serve(&mut gateway, &links, &mut sent_bytes);
+            gateway.pass(10_000);
+        }
+        assert_eq!(sent_bytes[0] > 4_000, is_served, "{sent_bytes:?}");
+    }
+}
+
+#[test]
 fn a_holder_sends_nearly_all_that_it_mints_however_slow_its_processor() {
     let mut signer = Signer::new(256, 0);
     let published = signer.whole("maps", &noise(1, 8_000_000), false);

@@ -15,6 +15,8 @@ const LOSSES_SURVIVED: usize = 8;
 const WHOLE_PATH_EVERY: u32 = 8;
 /// An anchor is sent after this many frames, and covers twice as many, so that losing one costs nothing.
 pub const ANCHOR_EVERY: u32 = 8;
+/// The same two numbers for a guest that draws, which is there from the first frame and asks again for what it misses.
+const DRAWN: (usize, u32) = (3, 16);
 const LEAN_HEIGHT: usize = 2;
 /// A frame of a burst has room for this many nodes. The few that need more leave out a symbol.
 const BURST_NODES: usize = 8;
@@ -113,8 +115,10 @@ impl ProofPlanner {
                 return wire::write_nodes(out, run.id, &span, tree).map_or(Written::TooLarge, |()| Written::Anchor);
             }
         }
-        let is_whole =
-            self.recent.len() < LOSSES_SURVIVED || self.since_whole + 1 >= WHOLE_PATH_EVERY || path_bytes * 11 <= room;
+        let (first_whole, whole_every) = if self.top.is_some() { DRAWN } else { (LOSSES_SURVIVED, WHOLE_PATH_EVERY) };
+        let is_whole = self.recent.len() < first_whole
+            || self.since_whole + 1 >= whole_every
+            || path_bytes * if self.top.is_some() { 20 } else { 11 } <= room;
         let top = |last: u32| {
             let meeting_height = |old: &u32| 32 - ((old ^ first) | (old ^ last)).leading_zeros();
             let by_recent = || self.recent.iter().map(meeting_height).max().unwrap_or(0).saturating_sub(1) as u8;

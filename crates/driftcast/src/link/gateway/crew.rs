@@ -146,13 +146,14 @@ impl Worker {
                 self.sleep(PollFlags::IN | PollFlags::OUT, None);
             } else if wait_us == Some(0) {
                 continue;
-            } else if frames == 0 {
+            } else if frames == 0 && wait_us.is_none_or(|wait_us| wait_us > NAP_US.0) {
                 self.sleep(PollFlags::IN, wait_us);
             } else if is_drained {
                 let is_awaited = self.has_passed || self.desk.counter.is_busy(now);
                 let nap_us = if frames < 2 * BATCH_DATAGRAMS && !is_awaited { NAP_US.1 } else { NAP_US.0 };
                 self.has_passed = false;
-                self.sleep(PollFlags::empty(), Some(wait_us.map_or(nap_us, |wait_us| wait_us.min(nap_us))));
+                // The link's rate makes up for the short nap, so the threads need not all wake for each frame that it allows.
+                self.sleep(PollFlags::empty(), Some(wait_us.map_or(nap_us, |wait_us| wait_us.clamp(NAP_US.0, nap_us))));
             }
         }
     }

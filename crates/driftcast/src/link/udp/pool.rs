@@ -20,6 +20,8 @@ const LINGER_US: u64 = 1_000_000;
 const SLICE_US: (u64, u64) = (5_000_000, 30_000_000);
 /// A curious node keeps this many links open, idle or not, since only a link can ask for anything.
 const KEPT_LINKS: usize = 64;
+/// A gateway with more links than this passes on no payload that is still arriving.
+const FORWARDED_LINKS: usize = 128;
 /// The most links that open for waiting rows in one turn, so that those which are open go on being served.
 const SEATS_A_TURN: usize = 8;
 
@@ -71,6 +73,7 @@ impl Pool {
 
     /// Closes the links that are idle, or opens some if the node is curious. Call it every second.
     pub fn maintain(&mut self, wiring: &mut Wiring, table: &mut Table, port: &Port) {
+        wiring.node_mut().forward_to_at_most(FORWARDED_LINKS);
         // A guest that pays by the byte may still hear, and only a row bounds what a silent one is sent.
         let now = wiring.now.uptime;
         table.retain(wiring, |peer| {

@@ -11,6 +11,7 @@ mod namespaces;
 mod program;
 pub mod rigs;
 mod rows;
+mod stocks;
 mod udp;
 
 use std::fs::File;

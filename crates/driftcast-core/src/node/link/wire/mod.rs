@@ -50,8 +50,6 @@ const HELD_LAPSE_US: u64 = 8_000_000;
 /// After an urgent release has come, more are expected for a time, and no long payload is asked for. That time is a
 /// spent budget's first pause, doubled this many times.
 const NEWS_DOUBLINGS: u8 = 3;
-/// A node with more wires than this serves them only whole payloads.
-const MOST_FORWARDED_WIRES: usize = 128;
 
 pub struct Peer {
     pub timers: Timers,
@@ -386,8 +384,7 @@ impl Peer {
     pub fn hear_request(&mut self, cx: &mut Context<'_>, request: &Request) {
         (self.parts, self.is_asked) = (self.parts + 1, true);
         let Some(holding) = cx.view.tagged(request.tag).filter(|_| self.parts <= 1 + MAX_REQUESTS) else { return };
-        // Passing on what has come so far costs so much for each wire that a crowd would keep the rest from arriving.
-        if holding.partial().is_some() && cx.effects.mints.commons.wires > MOST_FORWARDED_WIRES {
+        if holding.partial().is_some() && !cx.effects.mints.commons.may_forward() {
             return;
         }
         let timing = self.timers.timing;
@@ -436,7 +433,12 @@ impl Peer {
             (has_urgent_news && is_from_peer) || (self.asked_priority == urgent && self.need != urgent);
         let told = fingerprint(cx.view);
         // A report that was made during a solve asked for nothing. If that solve fails, nothing else has changed.
-        if std::mem::replace(&mut self.told, told) != told || (!had_need && self.need.is_some()) {
+        let has_changed = std::mem::replace(&mut self.told, told) != told || (!had_need && self.need.is_some());
+        // A crowded gateway is not told by each guest what that can now give, unless it has a link for it, which stamps
+        // its reports. One that needs anything keeps some.
+        let is_crowd = self.quiet.pushed_news && self.theirs.is_none_or(|(theirs, _)| theirs.stamp == 0);
+        let is_of_interest = news.changes_inventory() || had_need || self.need.is_some() || self.needs_shortcut;
+        if has_changed && (is_of_interest || !is_crowd) {
             self.is_consistent &= !news.changes_inventory();
             self.is_excused &= self.is_consistent;
             (self.changed_at, self.fruitless) = (now, 0);

@@ -68,7 +68,7 @@ pub struct Counter {
     asked_at: Option<Uptime>,
     batch: Batch,
     /// What it says in place of symbols.
-    pub outbox: Outbox,
+    outbox: Outbox,
 }
 
 impl Counter {
@@ -194,6 +194,14 @@ impl Counter {
         Some((target, &self.batch))
     }
 
+    /// What it has said in place of symbols, which is counted against the link's rate.
+    pub fn take_said(&mut self, now: Uptime) -> Outbox {
+        if self.outbox.wire_bytes > 0 {
+            locked(&self.shared.sweeps).pacer.spend(now, self.outbox.wire_bytes, self.shared.config.rate_bps);
+        }
+        std::mem::take(&mut self.outbox)
+    }
+
     /// Sends a few batches and the outbox. Returns false if it stopped because the socket had no room.
     pub fn serve(&mut self, now: Uptime, socket: &DatagramSocket) -> bool {
         let (mut counts, mut has_room) = (Counts::default(), true);
@@ -207,10 +215,7 @@ impl Counter {
             counts.sent_frames += batch.frames().len() as u64;
             counts.sent_bytes += wire_bytes(batch, (to, from)) as u64;
         }
-        if self.outbox.wire_bytes > 0 {
-            locked(&self.shared.sweeps).pacer.spend(now, self.outbox.wire_bytes, self.shared.config.rate_bps);
-            self.outbox.send(socket, &mut counts);
-        }
+        self.take_said(now).send(socket, &mut counts);
         if counts != Counts::default() {
             locked(&self.shared.counts).add(counts);
         }
