@@ -31,6 +31,7 @@ eight at once, and so do statements, since their time is the bucket's delay. Tha
 A step listed the mirror so that it knew what the head may name. The writer now remembers that (`mirror/files.rs`). It believes its own writes, and what a new entry of the head says.
 A listing from the inspector's thread overrules whatever was learnt before it began. The writer waits for a listing only if the head is missing, or has a new entry without a statement.
 
+A writer that restarts on that slow line has a revocation in the mirror after 2 s, and its listing of 263 kB ends without an error.
 It also reads no statement that its node has. A restart with 64 classes cost 192 requests before the first revocation, and now costs none. That hid a second fault by itself:
 [one lost and one unreadable statement stopped the writer](bugs/lost-and-unreadable-statements-stop-a-mirror.md).
 
@@ -41,7 +42,8 @@ The cost is a window. If something removes a file, the head can name it until th
 The old check minted a block and compared all of it. It discarded a failed read, and a batch ended only after a whole file.
 
 - A block is now read by ranges and checked against its own proofs, as a truck does. That needs no minting, and works for a payload that the writer lacks.
-- All passes share one allowance of 256 kB a minute, and an overdraft is carried on. So a server that ignores ranges costs the same in the long run.
+- All passes share one allowance of 256 kB a minute, and an overdraft is carried on. Five rounds read 1.32 MB, where 0.2.0 was measured at 5.9 and 11.8 on other mirrors.
+- A server that ignores ranges sends whole blocks. At first their overdraft stopped all reading, and an archived revocation beside twelve large ones stayed for over ten minutes. Short files now keep half.
 - The first record of a file shows that it was archived, locked or replaced, for about 1 kB. Such looks reach 120 revocations' files in five minutes, where whole reads reached 40.
 - Damage by a write changes the file's time or ETag, which the listing already gives. A changed file is read first. After a restart there is nothing to compare with, so the newest
   goes first. That alone took `large_mirror_keeps_an_older_revocation_damaged` from over 600 s to the first round.

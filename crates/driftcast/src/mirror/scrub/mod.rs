@@ -75,6 +75,8 @@ pub struct Scrub {
     records: BTreeMap<String, Record>,
     round: u64,
     credit_bytes: f64,
+    /// What reads have taken beyond the credit. A server that ignores ranges sends all of a long block.
+    debt_bytes: f64,
     credited_at: Instant,
 }
 
@@ -104,7 +106,7 @@ impl Contents {
 impl Scrub {
     pub fn new() -> Self {
         let (stamps, records) = Default::default();
-        Self { stamps, records, round: 0, credit_bytes: PERIOD_BYTES, credited_at: Instant::now() }
+        Self { stamps, records, round: 0, credit_bytes: PERIOD_BYTES, debt_bytes: 0.0, credited_at: Instant::now() }
     }
 
     /// A file's name stands for its content, so one that has been written twice is read back before all others.
@@ -126,6 +128,8 @@ impl Scrub {
     pub fn read(&mut self, site: &dyn Site, contents: &Contents, give_way: impl Fn()) {
         let periods = std::mem::replace(&mut self.credited_at, Instant::now()).elapsed().div_duration_f64(PERIOD);
         self.credit_bytes = PERIOD_BYTES.min(self.credit_bytes + periods * PERIOD_BYTES);
+        // Half is left for the short files, so that one long one does not stop all checks for minutes.
+        self.repay(self.credit_bytes / 2.0);
         let mut known = std::mem::take(&mut self.records);
         for (path, ..) in &contents.0 {
             // One that has just been written goes behind those that have waited.
@@ -134,16 +138,22 @@ impl Scrub {
         }
         self.round += 1;
         for pass in [Pass::Suspects, Pass::UrgentStarts, Pass::Starts, Pass::Watched, Pass::Rest] {
-            for (path, content) in self.turns(pass, contents) {
+            for (path, content) in self.turns(pass, contents, site.has_ranges() || self.debt_bytes == 0.0) {
                 give_way();
                 // The writer itself reports an outage.
                 let Ok(()) = self.visit(site, pass, path, content) else { return };
             }
         }
+        self.repay(self.credit_bytes);
+    }
+
+    fn repay(&mut self, most_bytes: f64) {
+        let bytes = self.debt_bytes.min(most_bytes);
+        (self.debt_bytes, self.credit_bytes) = (self.debt_bytes - bytes, self.credit_bytes - bytes);
     }
 
     /// Those that have waited longest go first. Among equals, as after a start, damage is likeliest in what was written last.
-    fn turns<'a>(&self, pass: Pass, contents: &'a Contents) -> Vec<(&'a String, &'a Content)> {
+    fn turns<'a>(&self, pass: Pass, contents: &'a Contents, may_be_long: bool) -> Vec<(&'a String, &'a Content)> {
         let (mut bytes, mut turns) = (0, Vec::new());
         for (place, (path, content, is_urgent)) in contents.0.iter().enumerate() {
             let record = &self.records[path];
@@ -154,7 +164,9 @@ impl Scrub {
                 Pass::Rest => (true, record.read_in),
             };
             bytes += content.payload_bytes();
-            if is_in_pass && last_in < self.round && (pass == Pass::Suspects || record.fault.is_none()) {
+            let is_paid =
+                may_be_long || record.fault.is_some() || (content.payload_bytes() as f64) < PERIOD_BYTES / 2.0;
+            if is_in_pass && is_paid && last_in < self.round && (pass == Pass::Suspects || record.fault.is_none()) {
                 let written = self.stamps.get(path).and_then(|stamp| stamp.modified);
                 turns.push(((last_in, Reverse(written)), (path, content)));
             }
@@ -179,7 +191,8 @@ impl Scrub {
             }
         };
         let (read_bytes, verdict) = content.check(site, path, records.clone());
-        self.credit_bytes -= read_bytes as f64;
+        self.debt_bytes += (read_bytes as f64 - self.credit_bytes).max(0.0);
+        self.credit_bytes = (self.credit_bytes - read_bytes as f64).max(0.0);
         record.probed_in = self.round;
         match verdict {
             Ok(()) if record.fault.take().is_some() => {}
