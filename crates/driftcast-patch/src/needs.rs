@@ -123,11 +123,16 @@ impl Needs {
         let scratch_bytes = if patches.is_empty() { 0 } else { old_bytes };
         let (expanded_bytes, expanding_bytes) = (old_bytes, if old_bytes > 0 { base_bytes + peak_bytes } else { 0 });
         let (mut kept_bytes, mut passing_bytes) = (Some(0usize), 0);
+        // The most that is held while a patch is decoded. Only a modelled script reads the base, which starts its decoder.
+        let (mut decoding_bytes, mut open_bytes) = (0, 0);
         for patch in patches {
             let cost = Cost::of(old_len, patch, max_len, tables).unwrap_or_else(|_| unread());
             peak_bytes = peak_bytes.max(cost.total_bytes().saturating_add(old_bytes));
             passing_bytes = passing_bytes.max(cost.passing_bytes);
             kept_bytes = kept_bytes.zip(cost.kept_bytes).map(|(sum, bytes)| sum.saturating_add(bytes));
+            open_bytes = reader_bytes.filter(|_| patch.first() == Some(&FORM_SCRIPT)).unwrap_or(open_bytes);
+            let held_bytes = kept_bytes.unwrap_or(0).saturating_add(cost.passing_bytes).saturating_add(open_bytes);
+            decoding_bytes = decoding_bytes.max(held_bytes);
             old_len = cost.len.unwrap_or(usual_len).min(max_len);
             old_bytes = old_len;
         }
@@ -140,9 +145,11 @@ impl Needs {
         let streamed_bytes = streamed_bytes.map(|(reader, chain)| total(chain.max(reader + step_bytes)));
         let is_list = reader_bytes == Some(0) && !patches.is_empty() && patches.iter().all(|it| list::is_step(it));
         let streamed_bytes = is_list.then(|| list::memory_to_apply(patches, usual_len as u64)).or(streamed_bytes);
-        // One step is read ahead of the one that is written.
-        let reexpanding_bytes = reader_bytes.zip(chain_bytes(2 * step_bytes)).filter(|_| scratch_bytes > 0);
-        let reexpanding_bytes = reexpanding_bytes.map(|(reader, chain)| total(chain.saturating_add(reader)));
+        // By the time that the result is read, the patches are held only once.
+        let reading_bytes =
+            |(reader, kept): (usize, usize)| kept.saturating_add(reader + step_bytes + log_bytes / 2) as u64;
+        let reexpanding_bytes = reader_bytes.zip(kept_bytes).filter(|_| scratch_bytes > 0).map(reading_bytes);
+        let reexpanding_bytes = reexpanding_bytes.map(|bytes| bytes.max(total(decoding_bytes)));
         let skipping_bytes =
             chain_bytes(old_len).map(|chain| total(chain.saturating_add(expanded_bytes).max(expanding_bytes)));
         let in_memory_bytes = peak_bytes.saturating_add(base_bytes + log_bytes) as u64;

@@ -178,10 +178,11 @@ impl Assemble {
             Ok(base) => patch::apply_lazily(base, &patches)?,
             Err(failure) => return Some(failure),
         };
+        drop(log);
         // Each read of the bundle may expand the whole checkpoint, so they must be few.
-        let bundle = if reexpands { bundle.reading_ahead(STEP_BYTES) } else { bundle };
+        let hashed = if reexpands { bundle.clone().reading_ahead(STEP_BYTES) } else { bundle.clone() };
         // Only here can a wrong result be traced to its cause, so it is read through once before it is written.
-        match bundle.sha256() {
+        match hashed.sha256() {
             Ok(sha256) if bundle.len() != release.len || sha256 != release.sha256 => None,
             Ok(_) => Some(Assembled::Streaming(Stage::of_verified(release, bundle, need.memory_bytes))),
             Err(error) => Some(Assembled::BaseUnreadable(error.into())),

@@ -16,11 +16,17 @@ pub struct Stage {
     pub release: Release,
     /// The checkpoint that it is being decompressed from, or `None` if the source has been seen to give the bundle.
     checkpoint: Option<PayloadSpec>,
-    source: Box<dyn Read + Send>,
+    source: Source,
     /// The memory that the source and a step take.
     held_bytes: u64,
     drafting: Drafting,
     is_second_try: bool,
+}
+
+enum Source {
+    /// It gives each step in one read, so the step is never in memory twice.
+    Bundle(Blob),
+    Decoder(Box<dyn Read + Send>),
 }
 
 /// How far a bundle has got.
@@ -51,7 +57,7 @@ pub fn first_task(bundle: VerifiedBundle) -> Task {
 impl Stage {
     /// `bundle` has been seen to be the release's.
     pub fn of_verified(release: &Release, bundle: Blob, held_bytes: u64) -> Box<Self> {
-        Box::new(Self::new(release, Box::new(bundle), held_bytes))
+        Box::new(Self::new(release, Source::Bundle(bundle), held_bytes))
     }
 
     /// `None` if the checkpoint cannot be read.
@@ -62,10 +68,13 @@ impl Stage {
         storage: &dyn Storage,
     ) -> Option<Box<Self>> {
         let source = patch::decompress_reader(storage.open(&Key::Payload(checkpoint.id)).ok()?).ok()??;
-        Some(Box::new(Self { checkpoint: Some(*checkpoint), ..Self::new(release, source, held_bytes) }))
+        Some(Box::new(Self {
+            checkpoint: Some(*checkpoint),
+            ..Self::new(release, Source::Decoder(source), held_bytes)
+        }))
     }
 
-    fn new(release: &Release, source: Box<dyn Read + Send>, held_bytes: u64) -> Self {
+    fn new(release: &Release, source: Source, held_bytes: u64) -> Self {
         let drafting = Drafting::new(Draft::Bundle(release.class.clone()), release.len);
         Self { release: release.clone(), checkpoint: None, source, held_bytes, drafting, is_second_try: false }
     }
@@ -97,9 +106,17 @@ impl Stage {
 
     /// Fails with `None` if the source does not give the bundle.
     fn step(&mut self, storage: &dyn Storage) -> Result<Option<VerifiedBundle>, Option<StorageError>> {
-        let mut piece = vec![0; self.step_bytes() as usize];
-        self.source.read_exact(&mut piece).map_err(|_| None)?;
-        let piece = piece.into();
+        let len = self.step_bytes();
+        let piece = match &mut self.source {
+            Source::Bundle(rest) => {
+                rest.split_to(len).to_bytes().ok().filter(|piece| piece.len() as u64 == len).ok_or(None)?
+            }
+            Source::Decoder(decoder) => {
+                let mut piece = vec![0; len as usize];
+                decoder.read_exact(&mut piece).map_err(|_| None)?;
+                piece.into()
+            }
+        };
         let Some(sha256) = self.drafting.sha256_with(&piece) else {
             return Ok(self.drafting.add(piece, storage).map(|()| None)?);
         };
