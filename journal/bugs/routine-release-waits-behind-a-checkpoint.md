@@ -1,4 +1,4 @@
-# On a full disk, a routine release waits behind a checkpoint (open)
+# On a full disk, a routine release waited behind a checkpoint (fixed in part)
 
 Script: `routine_release_waits_behind_own_checkpoint`.
 
@@ -11,6 +11,11 @@ Script: `routine_release_waits_behind_own_checkpoint`.
 - **Tried again, and undone.** In e7ee28d only the checkpoint that the release replaces went. A model that tested it showed that another class
   can share that checkpoint (`routine_release_evicts_checkpoint_of_another_class`), or take its room first (`other_class_takes_the_replaced_checkpoints_room`).
   Either left a device with nothing to give.
+- **Fix.** That rule again, with both holes closed. A checkpoint that any other class names stays. From the eviction until the release is active, no other routine file is begun,
+  for a minute at most. That is one more reason for which `job/vain.rs` leaves a try out, so no job needed a new state.
+- **Test.** The script, and `a_routine_release_gets_the_room_of_the_checkpoint_...` in `driftcast-core/tests/core/jobs.rs`.
+- **Still open.** The release must have arrived whole, and be sure to become active. So a patch still waits, since its device needs the checkpoint for newcomers. So does a class
+  with a check, or with a revocation, which another program could leave without any checkpoint by taking the room.
 - **Not built: holding the cap's room in a file.** A full disk would then be a full cap, which the plan handles. But it takes 256 MB from the other
   programs of every device to help the few whose disk another program fills, and it does nothing on a disk that copies on write or compresses.
   A revocation is not affected, since urgent work may evict the checkpoint.

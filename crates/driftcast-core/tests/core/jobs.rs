@@ -326,6 +326,30 @@ fn a_payload_that_a_power_cut_tore_before_its_sync_is_discarded_and_fetched_agai
 }
 
 #[test]
+fn a_routine_release_gets_the_room_of_the_checkpoint_that_it_replaces_unless_another_class_needs_that() {
+    for (free_bytes, is_shared, rival_bytes) in [10_000, 200_000]
+        .into_iter()
+        .flat_map(|free| [(free, false, 0), (free, true, 0), (free, false, 210_000), (free, false, 300_000)])
+    {
+        let mut signer = Signer::new(1400, 0);
+        let old = signer.whole("maps", &noise(1, 500_000), false);
+        let other = signer.whole("cargo", &if is_shared { noise(1, 500_000) } else { noise(3, 100) }, false);
+        let mut device = Device::new(&signer, 1, radio(1400)).holding(&old).holding(&other);
+        let used_bytes = device.files().used_bytes();
+        device.files().size_bytes = Some(used_bytes + free_bytes);
+        if rival_bytes > 0 {
+            device = device.holding(&signer.whole("cargo", &noise(4, rival_bytes), false));
+        }
+        let new = signer.whole("maps", &noise(2, 150_000), false);
+        let mut holder = Device::new(&signer, 2, radio(1400)).holding(&new);
+        meet(&mut [&mut holder, &mut device], 0.0, 10.0, |_| false);
+        let active = if is_shared { &old } else { &new };
+        assert!(device.has(active), "{free_bytes} {rival_bytes}: {:?}", device.status("maps"));
+        assert!(device.files().objects.contains_key(&Key::Payload(active.payloads[0].0.id)));
+    }
+}
+
+#[test]
 fn a_routine_release_leaves_the_checkpoint_that_it_replaces_where_neighbours_could_lose_by_that() {
     // The new bundle's length, whether the old one is a revocation, and whether there is a check.
     for (len, is_urgent, has_checks) in [(400_000, false, false), (150_000, true, false), (150_000, false, true)] {

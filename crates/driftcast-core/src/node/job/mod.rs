@@ -155,6 +155,8 @@ pub enum Task {
     CheckReleases(Vec<Release>),
     /// Finds out whether a payload that gave wrong bytes is damaged.
     Diagnose(PayloadSpec),
+    /// Asks the store what a release that it has refused would find.
+    Survey(Release),
 }
 
 /// Makes a release's checkpoint, so that it need not be fetched.
@@ -221,6 +223,8 @@ pub enum Outcome {
     ReleasesDamaged(Vec<Key>),
     ActiveChecked(Release, Result<(), Fault>),
     PayloadFailed(PayloadId, Fault),
+    /// With the free room, unless that is unknown or the class has a check.
+    Surveyed(Release, Option<u64>),
 }
 
 impl Outcome {
@@ -346,7 +350,7 @@ impl Task {
             Self::Fountain(work) => work.measure(),
             Self::Sync => (JobKind::Write, 0),
             Self::SaveTrust(_) | Self::KeepDraw(_) | Self::SaveCompleteSince(_) => (JobKind::Write, 1024),
-            Self::Remove(_) | Self::Tidy(_) | Self::Discard(_) => (JobKind::Remove, 0),
+            Self::Remove(_) | Self::Tidy(_) | Self::Discard(_) | Self::Survey(_) => (JobKind::Remove, 0),
             Self::ReadOut(spec) => (JobKind::Remove, spec.len),
             Self::Solve(solve) => (JobKind::Solve, solve.work_bytes()),
             Self::Seal(seal) => (JobKind::Seal, seal.step_bytes()),
@@ -480,6 +484,10 @@ impl Task {
             Self::CheckActive(release) => Outcome::ActiveChecked(release.clone(), examine_active(&release, storage)),
             Self::CheckPayload(spec) => payload::examine(&spec, storage)
                 .map_or_else(|fault| Outcome::PayloadFailed(spec.id, fault), |()| Outcome::Nothing),
+            Self::Survey(release) => {
+                let free_bytes = storage.free_bytes().filter(|_| !storage.has_check(&release.class));
+                Outcome::Surveyed(release, free_bytes)
+            }
             Self::Diagnose(spec) => Outcome::PayloadFailed(spec.id, payload::diagnose(&spec, storage)),
         }
     }

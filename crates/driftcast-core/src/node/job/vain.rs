@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use super::{Assembled, Done, Installed, Job, Outcome, Sealed, Task};
 use crate::payload::PayloadId;
+use crate::statement::Release;
 use crate::storage::{Storage, StorageError};
 use crate::{ClassId, Uptime, Version};
 
@@ -13,6 +14,8 @@ use crate::{ClassId, Uptime, Version};
 const REMEMBERED_US: u64 = 3_600_000_000;
 /// A refusal of urgent work counts for only this long, since such work is worth some wear of the flash.
 const URGENT_REMEMBERED_US: u64 = 60_000_000;
+/// Room that was freed for a release is kept for it this long at most, in case it fails or is superseded.
+const KEPT_US: u64 = 60_000_000;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum File {
@@ -24,7 +27,11 @@ pub(super) enum File {
 
 /// The files that the disk has had no room for.
 #[derive(Default)]
-pub struct VainWrites(BTreeMap<File, Refusal>);
+pub struct VainWrites {
+    refusals: BTreeMap<File, Refusal>,
+    /// The files for which room has been freed, the bundle first, and until when no other routine file may take it.
+    heirs: Option<(Vec<File>, Uptime)>,
+}
 
 struct Refusal {
     at: Uptime,
@@ -54,17 +61,31 @@ pub(super) struct Attempt {
     file: File,
     /// As in the file's [`Refusal`], if it has one.
     shortage: Option<Shortage>,
+    /// Whether the free room is kept for another release.
+    is_barred: bool,
 }
 
 impl VainWrites {
     pub fn warn(&self, job: &mut Job) {
-        let attempt = |file| Attempt { file, shortage: self.0.get(&file).map(|refusal| refusal.shortage) };
-        job.attempt = job.task.file().map(attempt);
+        let is_barred =
+            |file| !job.load.is_urgent && self.heirs.as_ref().is_some_and(|(heirs, _)| !heirs.contains(&file));
+        let shortage = |file| self.refusals.get(&file).map(|refusal| refusal.shortage);
+        job.attempt =
+            job.task.file().map(|file| Attempt { file, shortage: shortage(file), is_barred: is_barred(file) });
+    }
+
+    /// Keeps the free room for `release` until it is active. Says whether it did, since only one can be sure of it.
+    pub fn keep_room_for(&mut self, now: Uptime, release: &Release) -> bool {
+        let payloads = release.whole().flat_map(|spec| [File::Journal(spec.id), File::Payload(spec.id)]);
+        let files = [File::Bundle(release.class.id(), release.version)].into_iter().chain(payloads);
+        self.heirs.is_none().then(|| self.heirs = Some((files.collect(), now + KEPT_US))).is_some()
     }
 
     pub fn note(&mut self, now: Uptime, done: &Done) {
-        let Some(Attempt { file, shortage }) = done.attempt else { return };
-        if let Some((refusal, shortage)) = self.0.get_mut(&file).zip(shortage) {
+        let Some(Attempt { file, shortage, .. }) = done.attempt else { return };
+        let is_active = matches!(done.outcome, Outcome::Installed(_, Installed::Active));
+        self.heirs.take_if(|(heirs, until)| *until <= now || (is_active && heirs[0] == file));
+        if let Some((refusal, shortage)) = self.refusals.get_mut(&file).zip(shortage) {
             refusal.shortage = shortage;
         }
         match &done.outcome {
@@ -72,22 +93,25 @@ impl VainWrites {
             | Outcome::Sealed { result: Sealed::Refused(StorageError::NoRoom(_)), .. }
             | Outcome::Assembled(_, Assembled::NoScratch(StorageError::NoRoom(_)))
             | Outcome::Installed(_, Installed::Refused(StorageError::NoRoom(_))) => {
-                self.0.entry(file).or_insert(Refusal { at: now, shortage: Shortage::NONE });
+                self.refusals.entry(file).or_insert(Refusal { at: now, shortage: Shortage::NONE });
             }
             Outcome::Sealed { result: Sealed::Unfinished(_), .. }
             | Outcome::Assembled(..)
             | Outcome::Installed(_, Installed::Unfinished(_)) => {}
-            _ => drop(self.0.remove(&file)),
+            _ => drop(self.refusals.remove(&file)),
         }
         let urgent = done.load.is_urgent.then_some(file);
         let remembered_us = |file: &File| if urgent == Some(*file) { URGENT_REMEMBERED_US } else { REMEMBERED_US };
-        self.0.retain(|file, refusal| now.since(refusal.at) < remembered_us(file));
+        self.refusals.retain(|file, refusal| now.since(refusal.at) < remembered_us(file));
     }
 }
 
 impl Attempt {
     /// Fails if `task` would begin the file in vain.
     pub fn begin(&mut self, task: &Task, storage: &dyn Storage) -> Result<(), StorageError> {
+        if self.is_barred && task.room_to_begin().is_some() {
+            return Err(StorageError::NoRoom("the disk's last room is kept for another release".into()));
+        }
         let Some((failed, len)) = self.shortage.as_mut().zip(task.room_to_begin()) else { return Ok(()) };
         match storage.free_bytes().filter(|free_bytes| *free_bytes < len).map(|free_bytes| Shortage { free_bytes, len })
         {

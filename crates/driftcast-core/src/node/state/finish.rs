@@ -99,6 +99,7 @@ impl State {
             }
             Outcome::ReleasesDamaged(keys) => self.files.forget_damaged(&keys, &mut self.agenda),
             Outcome::ActiveChecked(release, result) => self.bundle_read(uptime, &release, result),
+            Outcome::Surveyed(release, free_bytes) => self.evict_replaced_checkpoint(uptime, &release, free_bytes),
             Outcome::PayloadFailed(id, fault) => self.payload_failed(uptime, id, fault),
         }
         None

@@ -3,14 +3,15 @@
 use std::cmp::Reverse;
 
 use super::State;
-use crate::Uptime;
 use crate::node::catalog::{Catalog, Class};
-use crate::node::job::{Job, Task, Urgency};
+use crate::node::job::{Job, Origin, Task, Urgency};
+use crate::node::journal::Journal;
 use crate::node::plan::{Wanted, routes};
 use crate::node::timers::Timer;
 use crate::payload::{PayloadId, PayloadSpec};
 use crate::statement::Release;
 use crate::storage::Key;
+use crate::{Uptime, Version};
 
 /// Room for the floor's copies, and for a file system's rounding, beside the file that did not fit.
 const MARGIN_BYTES: u64 = 64_000;
@@ -195,21 +196,74 @@ impl State {
         for (id, victim_bytes) in &victims {
             if freed_bytes < bytes + MARGIN_BYTES {
                 freed_bytes += victim_bytes;
-                self.agenda.counters.evictions += 1;
-                if let Some(step) = active_step(&self.catalog, *id).filter(|step| self.payloads.is_whole(step.id))
-                    && self.sheltered.reserve(step)
-                {
-                    self.agenda.queue(Task::ReadOut(*step));
-                }
-                self.payloads.remove(*id, &mut self.agenda);
-                self.payloads.losses += 1;
-                self.setbacks.bar(now, *id, is_urgent);
+                self.evict(now, *id, is_urgent);
             }
+        }
+        if victims.is_empty() {
+            self.survey_for(is_blocked);
         }
         self.agenda.timers.set_by(Timer::Soon, now);
         !victims.is_empty()
             || self.collector.give_up_file(now, &mut self.agenda)
             || matches!(blocked, Blocked::Bundle(release) if release.retires && self.free_retired(release))
+    }
+
+    fn evict(&mut self, now: Uptime, id: PayloadId, is_for_urgent_work: bool) {
+        self.agenda.counters.evictions += 1;
+        if let Some(step) = active_step(&self.catalog, id).filter(|step| self.payloads.is_whole(step.id))
+            && self.sheltered.reserve(step)
+        {
+            self.agenda.queue(Task::ReadOut(*step));
+        }
+        self.payloads.remove(id, &mut self.agenda);
+        self.payloads.losses += 1;
+        self.setbacks.bar(now, id, is_for_urgent_work);
+    }
+}
+
+/// On a full disk, a routine release may have the room of the checkpoint that it replaces.
+///
+/// Without that checkpoint the device has nothing to give a newcomer. So it goes only if the release is then sure to
+/// become active with a checkpoint of its own, and never if it brings a revocation, since another program may take the room.
+/// No other routine work is given that room meanwhile.
+impl State {
+    /// Asks how much room there is, for each blocked release that replaces a checkpoint.
+    fn survey_for(&mut self, is_blocked: impl Fn(&Release) -> bool) {
+        let targets = self.catalog.classes.values().flat_map(|class| class.targets());
+        let blocked = targets.filter(|target| is_blocked(target) && self.replacement(target).is_some());
+        for release in blocked.cloned().collect::<Vec<_>>() {
+            self.agenda.queue(Task::Survey(release));
+        }
+    }
+
+    pub(super) fn evict_replaced_checkpoint(&mut self, now: Uptime, release: &Release, free_bytes: Option<u64>) {
+        if let Some(((checkpoint, needed_bytes), free_bytes)) = self.replacement(release).zip(free_bytes)
+            && (free_bytes..=free_bytes + checkpoint.len).contains(&needed_bytes)
+            && self.vain_writes.keep_room_for(now, release)
+        {
+            self.evict(now, checkpoint.id, false);
+        }
+    }
+
+    /// The checkpoint that `release` replaces, and the room that the release has yet to take, if it lacks nothing else.
+    fn replacement(&self, release: &Release) -> Option<(PayloadSpec, u64)> {
+        let class = self.catalog.classes.get(&release.class.id())?;
+        let old = class.active.as_ref().filter(|active| active.urgent == Version::NONE)?.checkpoint.payload;
+        let route = routes::cheapest(class, release, &self.payloads.holdings);
+        let need = self.setbacks.need(&route, self.config.memory_bytes);
+        let unstored = || route.payloads.iter().filter(|spec| !self.payloads.is_whole(spec.id));
+        // The journals have made way by the time that the bundle is staged.
+        let passing_bytes = unstored().map(Journal::room).sum::<u64>().max(release.len + need.scratch_bytes);
+        let needed_bytes = unstored().map(|spec| spec.len).sum::<u64>() + passing_bytes + MARGIN_BYTES;
+        let is_ready = class.targets().eq([release])
+            && route.origin == Origin::Checkpoint
+            && route.is_in_hand
+            && self.catalog.vouches_for(class, release);
+        // Two classes with the same bundle have one checkpoint.
+        let others =
+            self.catalog.classes.values().filter(|other| other.name != class.name).flat_map(|it| it.known_releases());
+        let is_shared = others.chain([release]).flat_map(|it| it.all_payloads()).any(|spec| spec.id == old.id);
+        (is_ready && !is_shared && self.payloads.is_whole(old.id)).then_some((old, needed_bytes))
     }
 }
 
