@@ -114,6 +114,7 @@ impl Subtree {
 }
 
 impl Nodes for Subtree {
+    #[inline]
     fn node(&self, height: u8, index: u32) -> Option<Node> {
         let below = SUBTREE_HEIGHT.checked_sub(height)?;
         (index >> below == self.index).then(|| self.heap[((1 << below) + index % (1 << below)) as usize])

@@ -91,12 +91,14 @@ impl Span {
     }
 
     /// The indexes of the span's nodes, or of their ancestors, at `height`.
+    #[inline]
     pub fn at(&self, height: u8) -> Range<u32> {
         let rise = height - self.height;
         self.first >> rise..((self.first + self.count - 1) >> rise) + 1
     }
 
     /// The height and index of each node of the proof, in order.
+    #[inline]
     pub fn siblings(self) -> impl Iterator<Item = (u8, u32)> {
         (self.height..self.top).flat_map(move |height| {
             let Range { start, end } = self.at(height);
@@ -107,6 +109,7 @@ impl Span {
     }
 
     /// The length of the proof.
+    #[inline]
     pub fn proof_bytes(&self) -> usize {
         // At each height a first node that is a right child needs a sibling, and so does a last that is a left one.
         let heights = (1u64 << self.top.saturating_sub(self.height).min(32)) - 1;

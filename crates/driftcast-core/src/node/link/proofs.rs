@@ -119,9 +119,10 @@ impl ProofPlanner {
         let is_whole = self.recent.len() < first_whole
             || self.since_whole + 1 >= whole_every
             || path_bytes * if self.top.is_some() { 20 } else { 11 } <= room;
+        // The highest bit in which two leaves differ gives the height at which their paths meet.
+        let differing = self.recent.iter().fold(0, |bits, old| bits | (old ^ first));
         let top = |last: u32| {
-            let meeting_height = |old: &u32| 32 - ((old ^ first) | (old ^ last)).leading_zeros();
-            let by_recent = || self.recent.iter().map(meeting_height).max().unwrap_or(0).saturating_sub(1) as u8;
+            let by_recent = || (differing | (first ^ last)).checked_ilog2().unwrap_or(0) as u8;
             lean_top.unwrap_or_else(|| if is_whole { depth } else { by_recent().min(depth) })
         };
         let end = if lean_top.is_some() { self.anchored.end.min(run.leaves.end) } else { run.leaves.end };

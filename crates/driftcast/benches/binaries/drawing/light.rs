@@ -45,6 +45,8 @@ pub struct Score {
     pub announced: AtomicU64,
     pub finished: AtomicU64,
     pub useful_bytes: AtomicU64,
+    /// All that the gateway has sent, with headers.
+    pub sent_bytes: AtomicU64,
     pub wrong: AtomicU64,
     pub asks: AtomicU64,
     pub waits: AtomicU64,
@@ -135,17 +137,19 @@ impl Convoy {
     /// Returns whether it has caught up.
     pub fn turn(&mut self) -> bool {
         let (started, ports, mut room) = (Instant::now(), self.ports.clone(), std::mem::take(&mut self.room));
-        let (readable, mut has_emptied) = (self.watch.readable(), true);
+        let (readable, mut has_emptied, mut sent_bytes) = (self.watch.readable(), true, 0);
         for &place in &readable {
             let now = self.clock.now().uptime;
             has_emptied &= ports[place].receive(&mut room, |meta, frame| {
                 let Some(IpAddr::V4(host)) = meta.dst_ip else { panic!("a datagram has no destination") };
+                sent_bytes += (frame.len() + WIRE.frame_overhead) as u64;
                 if fastrand::f64() >= self.weather.loss {
                     self.hear(now, (host.to_bits() - self.first_host) as usize, frame);
                 }
             });
         }
         self.room = room;
+        self.score.sent_bytes.fetch_add(sent_bytes, Relaxed);
         let now = self.clock.now().uptime;
         while self.weather.at_once > Some(self.turns.1)
             && self.score.has_begun.load(Relaxed)

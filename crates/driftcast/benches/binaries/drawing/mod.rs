@@ -53,7 +53,8 @@ pub fn measure(sheet: &mut Sheet) {
             run(format!("beside-{rate}-{name}"), &|sheet| measure_beside(sheet, &cores, trucks, (rate, bytes), goal_s));
         }
     }
-    run("wake".into(), &|sheet| real::measure_wake(sheet, &cores, nodes));
+    run("wake-scaled".into(), &|sheet| real::measure_wake(sheet, &cores, nodes, true));
+    run("wake-fast".into(), &|sheet| real::measure_wake(sheet, &cores, nodes, false));
     run("lost".into(), &|sheet| real::measure_lost(sheet, &cores, nodes));
 }
 
@@ -153,7 +154,7 @@ fn measure_bytes(sheet: &mut Sheet, cores: &Cores, trucks: usize, bytes: usize, 
     assert!(reaches(|| score.announced.load(Relaxed) as usize, trucks), "the release was not announced to all");
     score.has_begun.store(true, Relaxed);
     reaches(|| score.finished.load(Relaxed) as usize, 1);
-    let totals = || [score.useful_bytes.load(Relaxed) as f64, office.sent_bytes(), office.cpu_s()];
+    let totals = || [score.useful_bytes.load(Relaxed) as f64, score.sent_bytes.load(Relaxed) as f64, office.cpu_s()];
     let (before, began) = (totals(), Instant::now());
     std::thread::sleep(Duration::from_secs(8));
     let (after, took_s) = (totals(), began.elapsed().as_secs_f64());
@@ -170,7 +171,7 @@ fn measure_beside(sheet: &mut Sheet, cores: &Cores, trucks: usize, (rate, bytes)
     let (score, _crew) = office.admit(cores, trucks, &Weather { loss: 0.02, round_trip_ms: 70..350, at_once: None });
     office.fleet.publish(BULK_CLASS, &noise(bytes, 7));
     reaches(|| score.announced.load(Relaxed) as usize, trucks / 2);
-    let (began, cpu_s, sent_bytes) = (Instant::now(), office.cpu_s(), office.sent_bytes());
+    let (began, cpu_s, sent_bytes) = (Instant::now(), office.cpu_s(), score.sent_bytes.load(Relaxed));
     std::thread::sleep(Duration::from_secs(4));
     let revoked_at = Instant::now();
     let list = office.revoke(cores, 0);
@@ -180,7 +181,8 @@ fn measure_beside(sheet: &mut Sheet, cores: &Cores, trucks: usize, (rate, bytes)
         std::thread::sleep(Duration::from_millis(50));
     }
     let (took_s, useful_bytes) = (began.elapsed().as_secs_f64(), score.useful_bytes.load(Relaxed) as f64);
-    let (finished, sent_bytes) = (score.finished.load(Relaxed) as f64, office.sent_bytes() - sent_bytes);
+    let (finished, sent_bytes) =
+        (score.finished.load(Relaxed) as f64, (score.sent_bytes.load(Relaxed) - sent_bytes) as f64);
     let cores_used = (office.cpu_s() - cpu_s) / took_s;
     reaches(|| score.lists.lock().unwrap().len(), trucks * 99 / 100 + 1);
     sheet.record("  a revocation: 99%", &[until_most_s(revoked_at, arrivals(), trucks)], "s", Target::AtMost(goal_s));

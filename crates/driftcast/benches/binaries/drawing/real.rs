@@ -57,8 +57,12 @@ impl Herd {
 }
 
 /// All wake at once, three revocations behind in each of three classes.
-pub fn measure_wake(sheet: &mut Sheet, cores: &Cores, nodes: usize) {
-    let rate_bps = 1_000_000_000 * nodes / FULL_TRUCKS;
+///
+/// With the rate scaled down, the gateway's threads wake as often as a full one's, for far fewer trucks. So the processor
+/// time for each says more if the rate is not `is_scaled`.
+pub fn measure_wake(sheet: &mut Sheet, cores: &Cores, nodes: usize, is_scaled: bool) {
+    let rate_bps = 1_000_000_000 * if is_scaled { nodes } else { FULL_TRUCKS } / FULL_TRUCKS;
+    let target = |goal, applies| if applies { Target::AtMost(goal) } else { Target::None };
     let mut office = Office::open(cores, &format!("{}kbit", rate_bps / 1_000), 1, 8);
     let herd = Herd::new(&office, cores, nodes);
     let rounds = [(); 3].map(|()| [0, 1, 2].map(|place| Goal::Holds(office.revoke(cores, place))));
@@ -68,12 +72,15 @@ pub fn measure_wake(sheet: &mut Sheet, cores: &Cores, nodes: usize) {
     herd.is_awake.store(true, Relaxed);
     reaches(|| rounds[2].iter().map(|goal| herd.board.count(*goal)).min().unwrap(), (99 * nodes).div_ceil(100));
     let most_s = rounds[2].iter().map(|goal| until_most_s(began, herd.board.times(*goal), nodes)).fold(0.0, f64::max);
-    let (cpu_s, sent_bytes) = (office.cpu_s() - cpu_s, office.sent_bytes() - sent_bytes);
+    let cpu_s = office.cpu_s() - cpu_s;
+    // The status file is up to a second old.
+    std::thread::sleep(Duration::from_secs(1));
+    let sent_bytes = office.sent_bytes() - sent_bytes;
     sheet.record("  99% have all", &[most_s], "s", Target::AtMost(16.0));
     let link_s = sent_bytes * 8.0 / rate_bps as f64;
-    sheet.record("  against the link's time for what was sent", &[most_s / link_s], "times", Target::AtMost(1.25));
+    sheet.record("  against the link's time for what was sent", &[most_s / link_s], "times", target(1.25, is_scaled));
     sheet.record("  sent to each", &[sent_bytes / nodes as f64], "B", Target::None);
-    sheet.record("  the gateway's CPU for each", &[cpu_s * 1e6 / nodes as f64], "µs", Target::AtMost(80.0));
+    sheet.record("  the gateway's CPU for each", &[cpu_s * 1e6 / nodes as f64], "µs", target(80.0, !is_scaled));
     let frames =
         [&herd.board.sent_frames, &herd.board.received_frames].map(|it| it.load(Relaxed) as f64 / nodes as f64);
     println!("    frames up and down: {:.1} and {:.1}", frames[0], frames[1]);
