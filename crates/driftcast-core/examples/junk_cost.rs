@@ -43,7 +43,11 @@ fn rider_ns() -> [f64; 2] {
         let mut device = Device::new(&signer, 1, link).holding(&list).holding(held);
         device.hear_statement(rules.release.statement());
         rig::shards(capsule.clone()).take(MAX_SYMBOLS).for_each(|frame| device.hear(&frame));
-        time(2000, |call| _ = device.node.receive(device.now, device.link, &riders[call % riders.len()]))
+        time(2000, |call| {
+            // They come slowly enough to be within the ration of minting.
+            device.now.uptime = device.now.uptime + 100_000;
+            device.node.receive(device.now, device.link, &riders[call % riders.len()]);
+        })
     })
 }
 

@@ -43,7 +43,7 @@ impl Listener {
     /// Takes in one frame, which may have a rider.
     pub fn take_in(&mut self, state: &mut State, link: &mut Link, now: Now, frame: &[u8]) -> Traffic {
         let Some((rider, carrier)) = Rider::take(frame) else { return self.take_plain(state, link, now, frame) };
-        let found = Use::of(&rider, carrier, &state.catalog, &state.payloads.holdings);
+        let found = self.riders.find_use(now.uptime, &rider, carrier, &state.catalog, &state.payloads.holdings);
         let can_check = match found {
             Use::Shard(shard) => return self.take_plain(state, link, now, &shard),
             Use::Nothing => {

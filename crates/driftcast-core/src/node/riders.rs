@@ -10,6 +10,7 @@ use super::capsules::{Base, adds_steps};
 use super::catalog::Catalog;
 use super::chains::Chains;
 use super::holding::{Holdings, held_in, tagged};
+use crate::Uptime;
 use crate::capsule::{Capsule, Rider};
 use crate::payload::{CODEC_LINEAR, MAX_LINEAR_BYTES, PayloadId, PayloadSpec, linear};
 use crate::statement::{Program, Release};
@@ -21,6 +22,10 @@ const MAX_CARRIER_BYTES: u64 = 1 << 20;
 const MAX_EARLY_BYTES: usize = 2 << 20;
 /// About what a frame's place in the queue takes.
 const ENTRY_BYTES: usize = 64;
+/// Minting a symbol of a long payload costs half of a signature check. So a listener does it for one rider in this time,
+/// which is as often as a slow beam has them, and for a second's worth at once. Under junk it goes by the plain shards.
+const MINT_GAP_US: u64 = 100_000;
+const MINT_BURST_US: u64 = 1_000_000;
 
 /// Whether the fleet's oldest program reads riders.
 pub fn are_read(catalog: &Catalog) -> bool {
@@ -47,7 +52,7 @@ pub fn carriers(catalog: &Catalog, holdings: &Holdings) -> BTreeSet<PayloadId> {
 }
 
 /// How many of a frame's last symbols a shard of `shard_bytes` rides on. `None` if minting them would cost a listener more
-/// than one symbol of the longest payload does, which is all that junk may cost.
+/// than one symbol of the longest payload does.
 pub fn symbols_under(spec: &PayloadSpec, shard_bytes: usize) -> Option<u32> {
     let count = (shard_bytes as u64).div_ceil(spec.symbol_size.into());
     (count * spec.len <= MAX_LINEAR_BYTES).then_some(count as u32)
@@ -64,30 +69,7 @@ pub enum Use {
     Nothing,
 }
 
-impl Use {
-    pub fn of(rider: &Rider, carrier: &[u8], catalog: &Catalog, holdings: &Holdings) -> Self {
-        let Some(Part::Branch { tag, branch }) = wire::parts(carrier).next() else { return Self::Nothing };
-        let (shard_bytes, leaves) = (rider.shape.symbol_size(), branch.span.at(0));
-        if !branch.has_symbols || branch.content.len() < shard_bytes {
-            return Self::Nothing;
-        }
-        let known = || holdings.range(tagged(&tag)).map(|(_, holding)| holding);
-        if known().filter_map(|holding| holding.partial()).any(|partial| !partial.tree.is_unanchored(&branch)) {
-            return Self::Symbols;
-        } else if known().all(|holding| holding.partial().is_some()) {
-            return Self::Unknown;
-        }
-        let kept = known().find_map(|holding| Some((&holding.spec, holding.ending.done()?.whole.as_ref()?)));
-        let shard = kept.filter(|_| adds_steps(catalog, holdings, rider.shape)).and_then(|(spec, bytes)| {
-            let first = leaves.end.checked_sub(symbols_under(spec, shard_bytes)?)?;
-            let symbols = Vec::from_iter((first..leaves.end).map(|leaf| linear::leaf(spec, bytes, leaf)));
-            Some(rider.shard(carrier, &symbols.concat()))
-        });
-        shard.map_or(Self::Nothing, Self::Shard)
-    }
-}
-
-/// What a listener needs in order to take riders off the symbols that it wants.
+/// What a listener remembers of riders.
 #[derive(Default)]
 pub struct Riders {
     /// The last capsule that gave a new symbol with a right proof.
@@ -95,9 +77,49 @@ pub struct Riders {
     /// The frames that came before their capsule was known, oldest first.
     early: VecDeque<(Rider, Box<[u8]>)>,
     early_bytes: usize,
+    /// Until when its ration of minting is spent.
+    minted_until: Uptime,
 }
 
 impl Riders {
+    pub fn find_use(
+        &mut self,
+        now: Uptime,
+        rider: &Rider,
+        carrier: &[u8],
+        catalog: &Catalog,
+        holdings: &Holdings,
+    ) -> Use {
+        let Some(Part::Branch { tag, branch }) = wire::parts(carrier).next() else { return Use::Nothing };
+        let (shard_bytes, leaves) = (rider.shape.symbol_size(), branch.span.at(0));
+        if !branch.has_symbols || branch.content.len() < shard_bytes {
+            return Use::Nothing;
+        }
+        let known = || holdings.range(tagged(&tag)).map(|(_, holding)| holding);
+        if known().filter_map(|holding| holding.partial()).any(|partial| !partial.tree.is_unanchored(&branch)) {
+            return Use::Symbols;
+        } else if known().all(|holding| holding.partial().is_some()) {
+            return Use::Unknown;
+        }
+        let kept = known().find_map(|holding| Some((&holding.spec, holding.ending.done()?.whole.as_ref()?)));
+        let shard = kept.filter(|_| adds_steps(catalog, holdings, rider.shape) && self.may_mint(now)).and_then(
+            |(spec, bytes)| {
+                let first = leaves.end.checked_sub(symbols_under(spec, shard_bytes)?)?;
+                let symbols = Vec::from_iter((first..leaves.end).map(|leaf| linear::leaf(spec, bytes, leaf)));
+                Some(rider.shard(carrier, &symbols.concat()))
+            },
+        );
+        shard.map_or(Use::Nothing, Use::Shard)
+    }
+
+    fn may_mint(&mut self, now: Uptime) -> bool {
+        let has_room = self.minted_until < now + MINT_BURST_US;
+        if has_room {
+            self.minted_until = self.minted_until.max(now) + MINT_GAP_US;
+        }
+        has_room
+    }
+
     /// The symbols, if the rider has the shape of the proved capsule.
     pub fn carrier(&self, rider: &Rider, carrier: &[u8]) -> Option<Vec<u8>> {
         self.proved.as_ref().filter(|it| it.shape() == rider.shape).map(|capsule| rider.carrier(carrier, capsule))

@@ -156,6 +156,23 @@ fn a_capsule_does_not_ride_soon_after_another() {
 }
 
 #[test]
+fn false_riders_make_a_truck_mint_ten_symbols_a_second_at_most() {
+    let mut scene = Scene::new(Signer::newest(340, 16), 0);
+    let frames = scene.frames(200);
+    let (rider, carrier) = frames.iter().find_map(|frame| Rider::take(frame)).unwrap();
+    let mut truck = scene.truck(&[&scene.list[0], &scene.rules[1]]);
+    // Each is a whole capsule, which fails as soon as it has been taken off.
+    let junk = Capsule::new(name("list").id(), 0, &noise(1, 100), &noise(2, 160), 262).unwrap();
+    for point in (0..=u8::MAX).cycle().take(5000) {
+        truck.hear(&junk.ride(carrier, point, rider.follows));
+        truck.pass(SECOND / 1000);
+    }
+    assert_eq!(truck.node.counters().refused.bad_capsules, 60);
+    frames.iter().filter(|frame| is_shard(frame)).take(2).for_each(|frame| truck.hear(frame));
+    assert!(truck.has(&scene.list[1]));
+}
+
+#[test]
 fn junk_riders_fill_a_bounded_memory() {
     let mut scene = Scene::new(Signer::newest(340, 4), 0);
     let rider = scene.frames(100).into_iter().find(|frame| has_rider(frame)).unwrap();
