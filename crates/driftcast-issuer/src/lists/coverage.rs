@@ -22,6 +22,8 @@ pub(crate) struct Coverage {
     pub additions: Tallies,
     /// These fall behind while the signer cannot be sure that it knows of every addition.
     pub removals: Tallies,
+    /// Whether the file may list ids that the log does not, since nobody who could tell has compared the two.
+    pub needs_check: bool,
 }
 
 /// A coverage counts only in the era in which it was noted. In the next, the whole file is compared with the log.
@@ -60,12 +62,13 @@ impl Lists {
     }
 
     fn cover_file(&mut self, file: (ClassName, [u8; 8]), new: &Coverage) {
-        let old = self.files.entry(file).or_default();
+        let old = self.files.entry(file).or_insert_with(|| new.clone());
         if new.era > old.era {
             old.clone_from(new);
         } else if new.era == old.era {
             old.additions.merge(&new.additions);
             old.removals.merge(&new.removals);
+            old.needs_check &= new.needs_check;
         }
     }
 

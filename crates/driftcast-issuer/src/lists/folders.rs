@@ -32,6 +32,7 @@ pub(super) struct Folders {
     list: ClassName,
     both: [Folder; 2],
     segment: Option<Segment>,
+    is_spare_read: bool,
 }
 
 /// The file that this process appends to.
@@ -58,7 +59,7 @@ impl Folders {
             holdings: Holdings::default(),
             lengths: BTreeMap::new(),
         });
-        Self { disk: disk.clone(), list: list.clone(), both, segment: None }
+        Self { disk: disk.clone(), list: list.clone(), both, segment: None, is_spare_read: false }
     }
 
     /// Takes in what other processes have written. Every writer uses both folders, so either is enough, and the spare's
@@ -66,8 +67,12 @@ impl Folders {
     pub fn read(&mut self, book: &Mutex<Book>, with_spare: bool) -> Result<()> {
         let [directory, spare] = &mut self.both;
         match directory.read(&*self.disk, &self.list, book) {
-            Ok(()) if !with_spare => Ok(()),
-            first => first.or(spare.read(&*self.disk, &self.list, book)),
+            Ok(()) if !with_spare && self.is_spare_read => Ok(()),
+            first => {
+                let second = spare.read(&*self.disk, &self.list, book);
+                self.is_spare_read = second.is_ok();
+                first.or(second)
+            }
         }
     }
 

@@ -64,10 +64,15 @@ impl Members {
         }
     }
 
-    pub fn has(&self, id: &str) -> bool {
+    /// Whether the id is listed, if any batch names it.
+    pub fn find(&self, id: &str) -> Option<bool> {
         let mut marks = self.small.get(id).cloned().unwrap_or_default();
         let near = self.large.iter().filter(|Large { bounds: [first, last], .. }| (&**first..=&**last).contains(&id));
         near.filter(|large| large.batch.has(id)).for_each(|large| marks.apply(&large.batch));
-        marks.0.iter().any(|mark| mark.added > mark.removed)
+        (!marks.0.is_empty()).then(|| marks.0.iter().any(|mark| mark.added > mark.removed))
+    }
+
+    pub fn has(&self, id: &str) -> bool {
+        self.find(id) == Some(true)
     }
 }

@@ -27,10 +27,12 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod attempt;
 mod batch;
 mod book;
 pub(crate) mod coverage;
 mod folders;
+mod forgotten;
 mod holdings;
 pub(crate) mod lifecycle;
 mod members;
@@ -256,6 +258,10 @@ impl List {
     /// Whether the log lists `id`, signed or not.
     pub fn has(&self, id: &Id) -> bool {
         self.members().has(id.as_str())
+    }
+
+    fn has_removed(&self, id: &Id) -> bool {
+        self.members().find(id.as_str()) == Some(false)
     }
 
     /// Every id that the log lists, in order.

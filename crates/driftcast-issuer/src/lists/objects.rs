@@ -146,7 +146,7 @@ impl List {
     }
 
     /// Enters an object by its summary, if the book has all of its batches.
-    fn recall(&self, name: &str) -> Option<()> {
+    fn enter_by_summary(&self, name: &str) -> Option<()> {
         let (_, bytes) = sealed::unseal(&self.machine.disk.read(&self.summaries().join(file_name(name))).ok()?)?;
         let (Summary { epoch, bytes, checks }, book) = (encoding::decode(&bytes)?, locked(&self.book));
         let numbers: Vec<_> = checks.into_iter().map(|check| book.number_of(check)).collect::<Option<_>>()?;
@@ -163,7 +163,7 @@ impl List {
             let known = BTreeSet::from_iter(locked(&self.objects.known).epochs.keys().cloned());
             let listed = store.list(&dir_of(&self.name))?.into_iter().filter(|name| name.ends_with(OBJECT));
             let listed = BTreeSet::from_iter(listed);
-            let new = Vec::from_iter(listed.difference(&known).filter(|name| self.recall(name).is_none()));
+            let new = Vec::from_iter(listed.difference(&known).filter(|name| self.enter_by_summary(name).is_none()));
             if !new.is_empty() {
                 // Their signers may have been revoked since this machine last looked.
                 self.machine.first_read()?;

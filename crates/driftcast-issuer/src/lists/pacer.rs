@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use driftcast_format::{Now, Timestamp, Uptime};
 
+use super::Change;
+use super::attempt::MOST_CARRIED;
 use super::batch::{Batch, Pace};
 use super::refusal::Doubt;
 
@@ -30,6 +32,8 @@ pub struct Backlog {
     pub changes: usize,
     /// Why some of them cannot be signed now.
     pub doubt: Option<Doubt>,
+    /// How many of the additions are not urgent.
+    pub(super) unhurried: usize,
     pub(super) queues: [Option<Queue>; 3],
     /// Whether it needs a release although no change waits.
     pub(super) is_unsettled: bool,
@@ -55,6 +59,17 @@ impl Backlog {
         queues
     }
 
+    /// Why a change waits for more than its pace, by the backlog of the routine round.
+    pub fn holds_back(&self, Change { order, ids }: &Change) -> Option<Doubt> {
+        self.doubt.filter(|doubt| match doubt {
+            _ if order.removes.is_some() => true,
+            _ if order.pace == Pace::Urgent => false,
+            Doubt::CutOff => self.unhurried.max(ids.len()) > MOST_CARRIED,
+            Doubt::Restored => true,
+            Doubt::Lost | Doubt::Overheard => false,
+        })
+    }
+
     /// Whether a round has nothing to do.
     pub fn is_empty(&self) -> bool {
         self.changes == 0 && !self.is_unsettled
@@ -73,12 +88,20 @@ pub struct Pacer {
     /// For each pace, the oldest waiting change and when that was first seen.
     waiting: [Option<(u64, Uptime)>; 3],
     unsettled_since: Option<Uptime>,
+    /// The oldest change of each pace when a round last succeeded.
+    left_over: [Option<u64>; 3],
 }
 
 impl Pacer {
     /// A routine change waits for `batch_us`.
     pub fn new(round: Round, batch_us: u64) -> Self {
-        Self { round, batch_us, waiting: [None; 3], unsettled_since: None }
+        Self { round, batch_us, waiting: [None; 3], unsettled_since: None, left_over: [None; 3] }
+    }
+
+    /// Call it after a round has succeeded. Whatever that had to leave then waits afresh, as during an outage.
+    pub fn note_round(&mut self) {
+        self.left_over = std::mem::take(&mut self.waiting).map(|waiting| Some(waiting?.0));
+        self.unsettled_since = None;
     }
 
     /// Call it whenever the backlog may have changed, and often while that is not empty.
@@ -97,6 +120,7 @@ impl Pacer {
                 (Round::Routine, Pace::Bulk) => (BULK_GAP_US, quiet_us),
                 (Round::Routine, _) => (self.batch_us, wall_us.saturating_sub(oldest_us)),
             };
+            let passed_us = if self.left_over[pace as usize] == Some(oldest_us) { 0 } else { passed_us };
             let (waited_us, grace_us) = (now.uptime.since(since), if queue.has_own { 0 } else { GRACE_US });
             is_due |= waited_us >= grace_us && passed_us.max(waited_us) >= needed_us.saturating_add(grace_us);
         }

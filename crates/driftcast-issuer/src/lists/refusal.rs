@@ -3,7 +3,6 @@
 use driftcast_format::ClassName;
 use serde::Serialize;
 
-use super::{Order, Pace};
 use crate::IssuerError;
 
 /// Why a list cannot be made or changed, or why its class cannot be used as a file's.
@@ -64,11 +63,4 @@ pub enum Doubt {
          machine is lost for good, pass a gateway's `driftcast list export` to `driftcast list resume`"
     )]
     Overheard,
-}
-
-impl Doubt {
-    /// Whether a change waits until the doubt has ended.
-    pub fn holds_back(self, order: &Order) -> bool {
-        order.removes.is_some() || (self == Self::Restored && order.pace != Pace::Urgent)
-    }
 }

@@ -8,6 +8,7 @@ use super::coverage::{Coverage, Era, Known};
 use super::refusal::Doubt;
 use crate::history::{Mark, Source};
 use crate::replica::ledger::Ledger;
+use crate::replica::machine::Machine;
 use crate::replica::state::Entry;
 
 /// Whether a class is a part of a list. A release that was only heard may be a thief's, so it counts only if the log has
@@ -61,6 +62,10 @@ impl<'a> Part<'a> {
         }
     }
 
+    pub fn needs_check(&self) -> bool {
+        self.coverage.is_none_or(|coverage| coverage.needs_check)
+    }
+
     pub fn sha256(&self) -> Option<[u8; 32]> {
         self.own.map(|(_, own)| own.sha256)
     }
@@ -85,6 +90,30 @@ impl<'a> Standing<'a> {
         let era = Era { revoked_in: ledger.state.revocations.last().copied().unwrap_or(0), resumes: known.resumes };
         let (base, urgent) = (Part::of(ledger, list, era, true), Part::of(ledger, urgent_part, era, is_base_sure));
         Self { ledger, base, urgent, known, era }
+    }
+
+    /// The urgent part's other releases in the log that nothing has replaced.
+    pub fn urgent_rivals(&self) -> impl Iterator<Item = (&'a Entry, &'a Release)> {
+        let (ledger, class, own) = (self.ledger, self.urgent.class, self.urgent.own.map(|(own, _)| own.mark.id()));
+        let (heads, trusts) = (logged_heads(ledger, class), ledger.trusts(class));
+        let is_rival = move |mark: &Mark| Some(mark.id()) != own && heads.contains(&mark.id()) && trusts(mark);
+        let rivals = ledger.state.stocked(class).filter(move |entry| is_rival(&entry.mark));
+        rivals.filter_map(move |entry| Some((entry, ledger.release(class, &entry.mark)?)))
+    }
+
+    /// The releases that a restored issuer has heard of, and whose ids its log has yet to take in.
+    pub fn forgotten(&self, class: &'a ClassName) -> impl Iterator<Item = &'a Release> {
+        let ledger = self.ledger;
+        let heard = unlogged(ledger, class).filter(|(_, source)| *source == Source::Forgotten);
+        let heard = heard.filter_map(move |(mark, _)| ledger.release(class, mark));
+        heard.filter(move |release| release.is_list && ledger.state.lists.coverage(class, &release.sha256).is_none())
+    }
+
+    /// Whether a restored issuer's next urgent part may take from devices an addition that it has forgotten.
+    pub fn may_displace_additions(&self, machine: &Machine) -> bool {
+        // A shared store that is intact has every release, however new this machine is.
+        let is_deaf = machine.stores.remote.is_none() && self.ledger.state.restores.is_unheard();
+        is_deaf || self.forgotten(self.urgent.class).next().is_some()
     }
 
     pub fn is_restored(&self) -> bool {

@@ -13,7 +13,7 @@ use crate::replica::ledger::Ledger;
 use crate::replica::machine::Machine;
 use crate::replica::state::State;
 use crate::replica::status;
-use crate::{IssuerError, Note, Result};
+use crate::{IssuerError, Result};
 
 /// The next version of a list's base or urgent part. Only [`crate::lists`] can make one.
 #[derive(Clone, Debug)]
@@ -25,21 +25,10 @@ pub struct ListPart {
     /// addition of that id, nothing would list it again.
     pub(crate) beside: Option<Option<Coverage>>,
     pub(crate) coverage: Option<Coverage>,
-    pub(crate) known: Option<Known>,
-    pub(crate) note: Option<Note>,
+    pub(crate) known: Known,
 }
 
 impl ListPart {
-    pub(crate) fn new(
-        ledger: &Ledger,
-        class: &ClassName,
-        file: Bytes,
-        coverage: Option<Coverage>,
-        known: Option<Known>,
-    ) -> Self {
-        Self { file, replaces: standing::logged_heads(ledger, class), beside: None, coverage, known, note: None }
-    }
-
     /// Fails unless the log is still as the file's editor read it.
     fn check(&self, machine: &Machine, ledger: &Ledger, class: &ClassName) -> Result<()> {
         if class.list_of().is_none() && status::is_apart(machine, ledger) {
@@ -60,7 +49,7 @@ impl ListPart {
         let history = &mut state.classes.entry(release.class.clone()).or_default().history;
         let is_logged = |side: &Mark| history.marks.get(side).is_none_or(|source| *source == Source::Log);
         history.accepted.extend(history.bypassed.extract_if(.., is_logged).map(|side| side.id()));
-        state.cover(&release.class, &release.sha256, self.coverage.as_ref(), self.known.as_ref());
+        state.cover(&release.class, &release.sha256, self.coverage.as_ref(), Some(&self.known));
     }
 }
 

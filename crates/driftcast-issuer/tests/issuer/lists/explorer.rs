@@ -158,7 +158,7 @@ impl World {
         for id in BTreeSet::from_iter(self.additions.iter().map(|it| &it.id)) {
             let is_due = |(number, it): (usize, &Addition)| it.is_safe && known.contains(&name(number)) && it.is_urgent;
             let is_due = self.standing(id).any(is_due);
-            assert!(!is_due || listed.contains(id), "{id} is not signed after\n{}", self.story.join("\n"));
+            assert!(!is_due || listed.contains(id), "{id} is not in {listed:?} after\n{}", self.story.join("\n"));
         }
     }
 
@@ -172,7 +172,13 @@ impl World {
         self.machines[1..].iter().for_each(|rig| rig.disk.wipe());
         let (issuer, clock) = (open(0), || self.machines[0].tick());
         let list = issuer.list(&class("cards")).unwrap();
-        [Round::Routine, Round::Urgent].iter().for_each(|round| drop(list.sign(*round, &clock).unwrap()));
+        for round in [Round::Routine, Round::Urgent, Round::Routine] {
+            list.sign(round, &clock).unwrap_or_else(|error| panic!("{error} after\n{story}"));
+        }
+        assert!(
+            [Round::Routine, Round::Urgent].iter().all(|it| list.backlog(*it, false).unwrap().is_empty()),
+            "{story}"
+        );
         let listed = on_devices(&issuer);
         assert_eq!(listed, list.ids(), "{story}");
         let classes = issuer.classes().unwrap();

@@ -1,5 +1,6 @@
 //! A list through restores, losses, rotations and thefts.
 
+use driftcast_core::patch::list::{Finding, ListFile, look_up};
 use driftcast_issuer::lists::{Doubt, Pace, Round};
 use driftcast_issuer::{Change, Revocation};
 use driftcast_store::{Access, Disk, FakeDisk};
@@ -63,6 +64,39 @@ fn a_backup_on_a_new_machine_signs_only_urgent_additions_until_it_is_resumed() {
 }
 
 #[test]
+fn a_restored_issuer_keeps_the_ids_that_it_hears_and_otherwise_lets_no_device_call_one_clear() {
+    for has_heard in [true, false] {
+        let rig = Rig::new(1);
+        let desk = Desk::create(&rig, "a");
+        let backup = rig.disk.snapshot(&rig.paths.dir);
+        desk.add("routine", Pace::Routine);
+        desk.sign_all();
+        desk.add("forgotten", Pace::Urgent);
+        desk.sign(Round::Urgent);
+        let (fleet, parts) =
+            (rig.issuer.export().unwrap(), ["cards", "cards+urgent"].map(|it| rig.exported(it).unwrap()));
+        rig.disk.wipe();
+        rig.disk.restore(&backup);
+
+        let desk = Desk::open(&rig);
+        if has_heard {
+            parts.iter().for_each(|(release, _)| _ = rig.hear(release));
+            rig.issuer.report_neighbour().unwrap();
+            assert_eq!((desk.list.recall(&fleet, rig.tick()).unwrap(), desk.list.has_forgotten().unwrap()), (2, false));
+        }
+        desk.add("new", Pace::Urgent);
+        desk.sign(Round::Urgent);
+        let [base, urgent] =
+            [parts[0].1.clone(), rig.exported("cards+urgent").unwrap().1].map(|it| ListFile::open(it.into()).unwrap());
+        let found = ids("new forgotten other").into_iter().map(|id| look_up(&id, Some(&base), Some(&urgent)));
+        let found = Vec::from_iter(found.map(|finding| (finding == Finding::Listed, finding == Finding::Clear)));
+        assert_eq!(found, [(true, false), (has_heard, false), (false, has_heard)]);
+        resume(&rig, if has_heard { "" } else { "routine forgotten" });
+        assert_eq!(on_devices(&rig.issuer), ids("a forgotten new routine"));
+    }
+}
+
+#[test]
 fn a_log_that_has_lost_signed_changes_removes_nothing_and_gets_them_back_from_the_signed_files() {
     let rig = Rig::new(1);
     Desk::create(&rig, "a b");
@@ -98,7 +132,7 @@ fn two_machines_that_signed_apart_end_with_the_union_and_no_conflict() {
     let bucket = FakeDisk::new(0);
     let [a, b] = pair(1, &bucket);
     let (here, there) = (Desk::create(&a, "both old"), Desk::open(&b));
-    there.list.prepare(false).unwrap();
+    b.issuer.export().unwrap();
     here.add("a", Pace::Urgent);
     here.remove("both old", Pace::Routine);
     here.sign_all();
@@ -109,7 +143,9 @@ fn two_machines_that_signed_apart_end_with_the_union_and_no_conflict() {
 
     // Any command gives the bucket the other's releases, and their changes with them.
     b.issuer.finish().unwrap();
-    assert_eq!([a.vouched("cards"), a.vouched("cards+urgent")], [None, None]);
+    assert_eq!(a.vouched("cards+urgent"), None);
+    here.sign(Round::Urgent);
+    assert_eq!(on_devices(&a.issuer), ids("a b both routine"));
     assert_eq!((here.sign_all(), has_conflict(&a)), (ids("a b both routine"), false));
 }
 

@@ -85,7 +85,10 @@ pub struct ResumeArgs {
 impl ResumeArgs {
     pub fn run(self) -> Result<()> {
         let ids = self.file.map_or(Ok(Vec::new()), |file| ids::read(&file, true))?;
-        let found = self.place.open()?.resume_list(&self.class, &user(), ids, &now)?;
+        let issuer = self.place.open()?;
+        let list = issuer.list(&self.class).ok().filter(|list| list.has_forgotten().unwrap_or(false));
+        let recalled = list.map_or(Ok(0), |list| super::recall(&issuer, &list))?;
+        let found = recalled + issuer.resume_list(&self.class, &user(), ids, &now)?;
         print_done(
             "the list is resumed",
             &format!("resumed {}, and its log has got back {}", self.class, counted(found)),
@@ -178,7 +181,7 @@ impl ChangeArgs {
             opened.outage = list.upload().err().map(|error| error.to_string());
         }
         let is_only_here = opened.outage.is_some();
-        let outlook = opened.sign(order, &seen).context(
+        let outlook = opened.sign(change, &seen).context(
             "the change is saved, but it is not signed, so no device gets it yet. `driftcast issuer run` or `driftcast \
              issuer status` signs it once that can be done",
         )?;
@@ -213,11 +216,11 @@ impl ChangeArgs {
 
 impl Opened {
     /// Sees to it that a change is signed as its pace asks, and says how that stands.
-    fn sign(&mut self, order: &Order, seen: &Seen) -> Result<String> {
+    fn sign(&mut self, change @ Change { order, .. }: &Change, seen: &Seen) -> Result<String> {
         let (began, is_addition) = (Instant::now(), order.removes.is_none());
         let (round, mut lead) = match order.pace {
             Pace::Routine => {
-                return self.outlook(order, "`issuer run` signs it with the next batch, or `issuer export`");
+                return self.outlook(change, "`issuer run` signs it with the next batch, or `issuer export`");
             }
             Pace::Urgent => (Round::Urgent, self.list.try_lead()?),
             Pace::Bulk => (Round::Routine, self.list.try_lead()?),
@@ -238,18 +241,16 @@ impl Opened {
         if self.outage.is_some() {
             self.list.sign_alone(round, &now)?;
         }
-        self.outlook(order, &format!("signed as {}", order.pace))
+        self.outlook(change, &format!("signed as {}", order.pace))
     }
 
     /// `usual`, unless a doubt holds the change back.
-    fn outlook(&self, order: &Order, usual: &str) -> Result<String> {
-        let doubt = match self.outage {
-            Some(_) => self.list.backlog(Round::Routine, true)?.doubt,
-            None => super::lasting_doubt(&self.list)?,
-        };
-        Ok(doubt
-            .filter(|doubt| doubt.holds_back(order))
-            .map_or(usual.into(), |doubt| format!("it waits, since {doubt}")))
+    fn outlook(&self, change: &Change, usual: &str) -> Result<String> {
+        if self.outage.is_none() {
+            super::lasting_doubt(&self.list)?;
+        }
+        let doubt = self.list.backlog(Round::Routine, self.outage.is_some())?.holds_back(change);
+        Ok(doubt.map_or(usual.into(), |doubt| format!("it waits, since {doubt}")))
     }
 }
 

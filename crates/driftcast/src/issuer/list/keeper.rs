@@ -35,8 +35,8 @@ const ROUTINE_LOOK: Duration = Duration::from_millis(500);
 /// that has died go unseen. The second holds while changes come in, and during an outage.
 const TEND_PERIOD: Duration = Duration::from_secs(5);
 const BUSY_TEND_PERIOD: Duration = Duration::from_secs(1);
-/// How long a round rests after it has failed, or has left its backlog as it was.
-const REST: Duration = Duration::from_secs(2);
+/// How long a round rests after it has failed.
+const REST: Duration = Duration::from_secs(1);
 
 /// What the keepers of one daemon share.
 #[derive(Clone)]
@@ -83,7 +83,8 @@ pub(super) struct Keeper {
     pub is_closed: AtomicBool,
     /// Why each kind of work last failed.
     troubles: Mutex<BTreeMap<&'static str, String>>,
-    doubt: Mutex<Option<Doubt>>,
+    /// The routine round's last backlog.
+    outlook: Mutex<Backlog>,
 }
 
 impl Keeper {
@@ -91,7 +92,7 @@ impl Keeper {
         let ((requests, queue), (groups, recorded)) = (mpsc::channel(), mpsc::channel());
         let (wake_urgent, wakes) = mpsc::sync_channel(1);
         let is_shared = site.feed.issuer().shared_address().is_some();
-        let (uploads, downloads, is_bucket_out, is_busy, is_closed, troubles, doubt) = Default::default();
+        let (uploads, downloads, is_bucket_out, is_busy, is_closed, troubles, outlook) = Default::default();
         let keeper = Arc::new(Self {
             list,
             site,
@@ -104,7 +105,7 @@ impl Keeper {
             is_busy,
             is_closed,
             troubles,
-            doubt,
+            outlook,
         });
         keeper.spawn("list record", move |keeper| keeper.record_groups(&queue, &groups))?;
         keeper.spawn("list urgent", move |keeper| keeper.sign_rounds(Round::Urgent, Some(&wakes)))?;
@@ -143,7 +144,10 @@ impl Keeper {
     /// Why a change may not reach devices as soon as its pace says.
     pub fn warning(&self, change: &Change) -> Option<String> {
         let round = if change.order.pace == Pace::Urgent { Round::Urgent } else { Round::Routine };
-        let doubt = locked(&self.doubt).filter(|doubt| doubt.holds_back(&change.order));
+        let mut outlook = locked(&self.outlook).clone();
+        outlook.doubt = outlook.doubt.or(self.is_bucket_out.load(Ordering::Relaxed).then_some(Doubt::CutOff));
+        // Another machine's release is often seen before its changes, which only looks like a loss.
+        let doubt = outlook.holds_back(change).filter(|doubt| *doubt != Doubt::Lost);
         doubt.map(|doubt| format!("it waits, since {doubt}")).or(locked(&self.troubles).get(name_of(round)).cloned())
     }
 
@@ -203,7 +207,7 @@ impl Keeper {
 
     fn sign_rounds(&self, round: Round, wakes: Option<&Receiver<()>>) {
         let (mut pacer, mut clock) = (Pacer::new(round, self.site.batch.as_micros() as u64), Clock::default());
-        let (mut lead, mut resting) = (None, None::<(Backlog, Instant)>);
+        let (mut lead, mut resting) = (None, None::<Instant>);
         loop {
             match wakes {
                 Some(wakes) if wakes.recv_timeout(URGENT_LOOK).is_ok() => {}
@@ -214,15 +218,16 @@ impl Keeper {
                 None => thread::sleep(ROUTINE_LOOK),
             }
             let Some(backlog) = self.backlog(round) else { continue };
-            let is_resting = resting.as_ref().is_some_and(|(tried, at)| *tried == backlog && at.elapsed() < REST);
+            let is_resting = resting.is_some_and(|since| since.elapsed() < REST);
             // A daemon that has just started listens for a base which a restored issuer may have forgotten.
             let must_listen = round == Round::Routine && self.site.feed.is_listening();
             if backlog.is_empty() {
                 self.tell(name_of(round), None);
             }
             if pacer.is_due(&backlog, clock.now()) && !is_resting && !must_listen {
-                self.tell(name_of(round), self.sign(round).as_ref().err());
-                resting = Some((backlog, Instant::now()));
+                let signed = self.sign(round).map(|()| pacer.note_round());
+                self.tell(name_of(round), signed.as_ref().err());
+                resting = signed.is_err().then(Instant::now);
             }
         }
     }
@@ -233,8 +238,9 @@ impl Keeper {
         self.is_closed.store(is_closed, Ordering::Relaxed);
         let backlog =
             backlog.inspect_err(|error| self.tell(name_of(round), Some(error).filter(|_| !is_closed))).ok()?;
-        // Another machine's release is often seen before its changes, which only looks like a loss.
-        *locked(&self.doubt) = backlog.doubt.filter(|doubt| *doubt != Doubt::Lost);
+        if round == Round::Routine {
+            locked(&self.outlook).clone_from(&backlog);
+        }
         Some(backlog)
     }
 
@@ -272,7 +278,19 @@ impl Keeper {
                 let _ = self.list.prepare(self.is_bucket_out.load(Ordering::Relaxed));
                 last = Some(Instant::now());
             }
+            if self.list.has_forgotten().unwrap_or(false) {
+                self.recall();
+            }
             thread::sleep(BUSY_TEND_PERIOD);
+        }
+    }
+
+    /// The relay may not have the payloads yet, and the next call tries again.
+    fn recall(&self) {
+        match super::recall(self.site.feed.issuer(), &self.list) {
+            Ok(0) => {}
+            Ok(count) => info!("the list {} has got back {count} ids from the fleet", self.list.name()),
+            Err(error) => debug!("the fleet's ids of the list {} cannot be had yet: {error:#}", self.list.name()),
         }
     }
 

@@ -69,6 +69,11 @@ fn lasting_doubt(list: &List) -> Result<Option<Doubt>, IssuerError> {
     (0..REREADINGS).try_fold(doubt()?, |found, _| again(found))
 }
 
+/// Gives a restored issuer's list the ids of the releases that its relay has fetched from the fleet.
+fn recall(issuer: &Issuer, list: &List) -> Result<usize> {
+    Ok(list.recall(&super::export::relayed(issuer, &issuer.without_store().trust()?)?, now())?)
+}
+
 /// Signs all that waits in any list, for an issuer that may have no daemon. A failure here must not stop an export.
 pub(super) fn sign_all(issuer: &Issuer) {
     let sign = |list: &List| [Round::Urgent, Round::Routine].iter().try_for_each(|it| list.sign(*it, &now).map(drop));

@@ -5,6 +5,7 @@ mod client;
 mod departures;
 mod hiccups;
 mod incidents;
+mod lists;
 mod machine;
 mod mirrors;
 mod server;

@@ -1,0 +1,349 @@
+//! One try at signing a list, from one reading of the state and the log: what the next files are, and their releases.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use driftcast_format::{Bytes, sha256};
+use driftcast_patch::list::{self, Editor, Files, Id, ListFile};
+use driftcast_store::locked;
+
+use super::batch::Batch;
+use super::book::{Beyond, Tallies};
+use super::coverage::{Coverage, Known};
+use super::signer::Hash;
+use super::standing::{self, Part, Standing};
+use super::{Clock, Doubt, List, ListRefusal, Pace};
+use crate::publish::list::ListPart;
+use crate::replica::ledger::Ledger;
+use crate::replica::machine::Machine;
+use crate::replica::shelf::Shelf;
+use crate::replica::state::State;
+use crate::{Content, Decision, IssuerError, Note, Publication, Result, build, publish};
+
+/// Without the bucket, so many additions that are not urgent go in the urgent part. They take a beam about two minutes.
+pub(super) const MOST_CARRIED: usize = 2_000;
+/// A release's line of the log names so many services. The list's own log has them all.
+const MOST_NAMED: usize = 6;
+
+pub(super) struct Attempt<'a> {
+    pub list: &'a List,
+    pub machine: &'a Machine,
+    pub standing: Standing<'a>,
+    pub doubt: Option<Doubt>,
+    /// The batches that it signs for.
+    pub tallies: Tallies,
+    pub work: Work,
+    pub clock: Clock<'a>,
+    pub now_s: u64,
+    pub made: &'a mut Vec<Publication>,
+}
+
+/// The batches that a part does not cover.
+pub(super) struct Work {
+    pub additions: Beyond,
+    pub removals: Beyond,
+}
+
+impl Work {
+    pub fn all(&self) -> impl Iterator<Item = &Arc<Batch>> {
+        self.additions.all().chain(self.removals.all())
+    }
+
+    /// The additions that only a base would otherwise bring.
+    pub fn unhurried(&self) -> impl Iterator<Item = &Arc<Batch>> {
+        self.additions.later.iter().filter(|batch| batch.head.order.pace != Pace::Urgent)
+    }
+
+    /// Who made the changes, for the release's line of the log.
+    fn note(&self) -> Option<Note> {
+        let mut counts = BTreeMap::<_, usize>::new();
+        for batch in self.additions.later.iter().chain(&self.removals.later) {
+            let verb = if batch.is_addition() { "added" } else { "removed" };
+            *counts.entry((&batch.head.order.service, verb)).or_default() += batch.count;
+        }
+        let named = counts.iter().map(|((service, verb), count)| format!("{service} {verb} {count}"));
+        let rest = (counts.len() > MOST_NAMED).then(|| "and others".into());
+        Vec::from_iter(named.take(MOST_NAMED).chain(rest)).join(", ").parse().ok().filter(|_| !counts.is_empty())
+    }
+}
+
+/// What a release is for. All but the last are of the urgent part.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    Additions,
+    UrgentChanges,
+    /// It only tells of a base.
+    Notice,
+    /// It drops old entries, or those that the next base removes.
+    Upkeep,
+    Base,
+}
+
+pub(super) enum Then {
+    Done,
+    DemandBase,
+}
+
+/// The ids that one file of a list has by itself.
+pub(super) fn ids_in(file: Bytes, is_base: bool) -> BTreeSet<Id> {
+    let blank = list::create([], 0);
+    let files = if is_base { Files { base: file, ..blank } } else { Files { urgent: file, ..blank } };
+    Editor::open(files).iter().flat_map(Editor::ids).collect()
+}
+
+/// Whether the base is as new as the urgent part needs.
+fn is_complete(Files { base, urgent }: &Files) -> bool {
+    let [base, urgent] = [base, urgent].map(|file| ListFile::open(file.clone().into()).ok());
+    base.zip(urgent).is_none_or(|(base, urgent)| urgent.completes(&base))
+}
+
+impl Attempt<'_> {
+    pub fn sign_urgent_part(&mut self) -> Result<Then> {
+        let (Self { list, work, .. }, part) = (&*self, &self.standing.urgent);
+        if self.is_idle(part) {
+            return Ok(Then::Done);
+        }
+        let (mut added, mut removed) = (list.those_that_are(true, work.additions.later.iter()), self.removed());
+        let is_checked = self.doubt.is_none() && (part.needs_check() || part.is_unsettled);
+        let needs_base = is_checked || !removed.is_empty() || !work.additions.doubtful.is_empty();
+        let mut editor = self.urgent_editor(needs_base)?;
+        let doubtful = list.those_that_are(true, work.additions.doubtful.iter());
+        added.extend(doubtful.into_iter().filter(|id| !editor.contains(id)));
+        if is_checked {
+            // The file that lost a conflict may have been the one that dropped an id for the base.
+            removed.extend(ids_in(editor.files().urgent.clone(), false).into_iter().filter(|id| !list.has(id)));
+        }
+        let has_base = editor.files().base != list::create([], 0).base;
+        removed.retain(|id| !has_base || editor.contains(id));
+        editor.urgent(&added, &removed);
+        let coverage = Coverage { needs_check: !is_checked && self.leaves_check(), ..self.coverage(part, false) };
+        self.finish_urgent_part(
+            if removed.is_empty() { Kind::Additions } else { Kind::UrgentChanges },
+            editor,
+            Some(coverage),
+        )
+    }
+
+    /// A base that is signed without the bucket would lack the other machines' additions, and no device could tell. A
+    /// device does notice that of an urgent release, so the additions go there.
+    pub fn carry_additions(&mut self) -> Result<Then> {
+        let mut room = MOST_CARRIED;
+        let mut waiting = Vec::from_iter(self.work.unhurried());
+        waiting.sort_by_key(|batch| batch.head.stamp);
+        waiting.retain(|batch| room.checked_sub(batch.count).map(|left| room = left).is_some());
+        let mut added = self.list.those_that_are(true, waiting.into_iter());
+        if added.is_empty() {
+            return Ok(Then::Done);
+        }
+        let mut editor = self.urgent_editor(true)?;
+        added.retain(|id| !editor.contains(id));
+        editor.urgent(&added, &[]);
+        self.finish_urgent_part(Kind::Additions, editor, self.urgent_coverage())
+    }
+
+    /// Tells the devices that lack the newest base so.
+    pub fn demand_base(&mut self) -> Result<Then> {
+        let mut editor = self.urgent_editor(true)?;
+        editor.demand_base();
+        self.finish_urgent_part(Kind::Notice, editor, self.urgent_coverage())
+    }
+
+    /// `free_urgent_part` is called once that needs nothing more.
+    pub fn sign_base(&mut self, free_urgent_part: impl FnOnce()) -> Result<Then> {
+        let (Self { list, work, doubt, .. }, Standing { base, urgent, .. }) = (&*self, &self.standing);
+        // After a restore, a base would replace one that devices may have with more in it.
+        if self.is_idle(base) || *doubt == Some(Doubt::Restored) {
+            return Ok(Then::Done);
+        }
+        let opened = list.editor(self.machine, &self.standing, false)?;
+        let is_new = matches!(opened, Err([None, _]));
+        // A new base would pass for all that the lost files had.
+        let is_whole = opened.as_ref().is_ok_and(|editor| !self.may_lack_changes() || is_complete(editor.files()));
+        if let Some(doubt) = doubt.filter(|_| !is_whole) {
+            return Err(ListRefusal::Unmendable(doubt).of(&list.name));
+        }
+        let new_base = || list::create(list.ids(), self.now_s).base;
+        let mut editor = opened.unwrap_or_else(|files| self.mended(files, new_base, self.now_s));
+        self.join_rivals(&mut editor)?;
+        let (mut added, mut removed) = (Vec::new(), self.removed());
+        if !is_new {
+            added = list.those_that_are(true, work.additions.all());
+        }
+        // Without a coverage the files may have ids that the log never had, or lack some that were added long ago.
+        let is_checked = base.needs_check() && doubt.is_none();
+        if is_checked && base.own.or(urgent.own).is_some() {
+            removed.extend(editor.ids().filter(|id| !list.has(id)));
+        } else if doubt.is_none() {
+            // The base takes in whatever the urgent part lists, and that may be from a signer who had missed a removal.
+            removed.extend(ids_in(editor.files().urgent.clone(), false).into_iter().filter(|id| !list.has(id)));
+        }
+        let has_bulk = work.unhurried().any(|batch| batch.head.order.pace == Pace::Bulk);
+        editor.routine(&added, &removed, self.now_s);
+
+        let (files, is_unsettled) = (editor.files().clone(), base.is_unsettled && doubt.is_none());
+        let (hashes, old) = ([sha256(&files.base), sha256(&files.urgent)], [base.sha256(), urgent.sha256()]);
+        let needs_check = (base.needs_check() && !is_checked) || self.may_lack_changes();
+        let coverage = Some(Coverage { needs_check, ..self.coverage(base, self.may_yet_be_listed(&removed)) });
+        // The base's coverage says that both files are done, so the urgent one goes first. A new list has no devices
+        // to mislead, and exists from its base on.
+        let is_first = base.own.is_none();
+        if Some(hashes[1]) != old[1] && !is_first {
+            self.publish(Kind::Upkeep, files.urgent.clone(), self.urgent_coverage())?;
+        }
+        free_urgent_part();
+        if Some(hashes[0]) != old[0] || is_unsettled {
+            self.publish(Kind::Base, files.base, coverage.clone())?;
+        } else {
+            self.cover(&self.standing.base, coverage.as_ref(), &hashes[1])?;
+        }
+        if Some(hashes[1]) != old[1] && is_first {
+            self.publish(Kind::Additions, files.urgent, coverage)?;
+        }
+        *locked(&self.list.signing.editor) = Some((hashes, editor));
+        Ok(if has_bulk { Then::DemandBase } else { Then::Done })
+    }
+
+    /// Whether there is nothing to sign for `part`. While there is a doubt, only an addition is worth a release.
+    fn is_idle(&self, part: &Part<'_>) -> bool {
+        match self.doubt {
+            Some(_) => self.work.additions.all().next().is_none(),
+            None => self.work.all().next().is_none() && !part.is_unsettled && !part.needs_check(),
+        }
+    }
+
+    /// Whether the log may lack a change that this issuer's own files have had.
+    fn may_lack_changes(&self) -> bool {
+        self.doubt == Some(Doubt::Restored) || locked(&self.list.book).lacks(&self.standing.known.tallies)
+    }
+
+    /// The ids that the work removes. An addition that this machine lacks may have listed one again.
+    fn removed(&self) -> Vec<Id> {
+        self.list.those_that_are(false, self.work.removals.all().filter(|_| self.doubt.is_none()))
+    }
+
+    /// The files that the next urgent part starts from. It never fails for want of a base.
+    fn urgent_editor(&self, needs_base: bool) -> Result<Editor> {
+        let mut editor = self.list.editor(self.machine, &self.standing, !needs_base)?.unwrap_or_else(|files| {
+            let base = files[0].clone().filter(|_| !self.may_lack_changes());
+            let base = base.and_then(|base| ListFile::open(base.into()).ok());
+            self.mended(files, || list::create([], 0).base, base.map_or(self.now_s + 1, |base| base.mark()))
+        });
+        let may_displace = self.doubt == Some(Doubt::Restored) && self.standing.may_displace_additions(self.machine);
+        if may_displace && is_complete(editor.files()) {
+            let Files { base, urgent } = editor.files().clone();
+            // It needs a base that only `list resume` brings, so until then no device calls a forgotten id clear.
+            let listed = Vec::from_iter(ids_in(urgent, false));
+            editor = self.mended([Some(base), None], || list::create([], 0).base, self.now_s + 1);
+            editor.urgent(&listed, &[]);
+        }
+        self.join_rivals(&mut editor).map(|()| editor)
+    }
+
+    /// Opens the files, with a stand-in for each that is lost. The urgent one `needs` a base of that mark, so that no device
+    /// calls an id clear for want of what the lost one had, and it gets the urgent additions that the base lacks.
+    fn mended(&self, [base, urgent]: [Option<Bytes>; 2], new_base: impl Fn() -> Bytes, needs: u64) -> Editor {
+        let (blank, is_urgent_lost) = (list::create([], needs).urgent, urgent.is_none());
+        let files = Files { base: base.unwrap_or_else(&new_base), urgent: urgent.unwrap_or_else(|| blank.clone()) };
+        let afresh = |_| Editor::open(Files { base: new_base(), urgent: blank });
+        let mut editor = Editor::open(files).or_else(afresh).expect("files that were just made can be read");
+        let mut lost = if is_urgent_lost { locked(&self.list.book).batches.clone() } else { Vec::new() };
+        lost.retain(|batch| batch.is_addition() && batch.head.order.pace == Pace::Urgent);
+        let mut added = self.list.those_that_are(true, lost.iter());
+        added.retain(|id| !editor.contains(id));
+        editor.urgent(&added, &[]);
+        editor
+    }
+
+    /// Adds what the other sides of the urgent part's conflict list. Devices trust a release that replaces them to have that.
+    fn join_rivals(&self, editor: &mut Editor) -> Result<()> {
+        let (class, mut theirs) = (self.standing.urgent.class, BTreeSet::new());
+        for (entry, release) in self.standing.urgent_rivals() {
+            let shelf = Shelf::of_newest(&self.machine.stores, class, Some(entry));
+            theirs.extend(build::bundle_of(release, &shelf).into_iter().flat_map(|file| ids_in(file, false)));
+            shelf.check()?;
+        }
+        if !theirs.is_empty() {
+            let own = ids_in(editor.files().urgent.clone(), false);
+            editor
+                .urgent(&Vec::from_iter(theirs.difference(&own).filter(|id| !self.list.has_removed(id)).cloned()), &[]);
+        }
+        Ok(())
+    }
+
+    fn finish_urgent_part(&mut self, kind: Kind, editor: Editor, coverage: Option<Coverage>) -> Result<Then> {
+        let (part, file) = (&self.standing.urgent, editor.files().urgent.clone());
+        let hash = sha256(&file);
+        if Some(hash) == part.sha256() && !(part.is_unsettled && self.doubt.is_none()) {
+            return self.cover(part, coverage.as_ref(), &hash).map(|()| Then::Done);
+        }
+        self.publish(kind, file, coverage)?;
+        let mut cached = locked(&self.list.signing.editor);
+        let has_same_base = |(_, old): &&mut (_, Editor)| old.files().base.as_ptr() == editor.files().base.as_ptr();
+        if let Some((hashes, old)) = cached.as_mut().filter(has_same_base) {
+            (hashes[1], *old) = (hash, editor);
+        }
+        Ok(Then::Done)
+    }
+
+    /// Whether an urgent round may be listing one of `ids` just now, not knowing of its removal.
+    fn may_yet_be_listed(&self, ids: &[Id]) -> bool {
+        let Some(covered) = self.standing.urgent.coverage else { return false };
+        let mut unsigned = locked(&self.list.book).beyond(&covered.additions).later;
+        unsigned.retain(|batch| batch.is_addition() && batch.head.order.pace == Pace::Urgent);
+        unsigned.iter().any(|batch| ids.iter().any(|id| batch.has(id.as_str())))
+    }
+
+    /// What a part covers once the work is signed.
+    fn coverage(&self, part: &Part<'_>, keeps_removals: bool) -> Coverage {
+        let old = || part.coverage.map(|old| old.removals.clone()).unwrap_or_default();
+        let removals = if self.doubt.is_some() || keeps_removals { old() } else { self.tallies.clone() };
+        Coverage { era: self.standing.era, additions: self.tallies.clone(), removals, needs_check: false }
+    }
+
+    /// What the urgent part covers after a release that is not for the urgent changes.
+    fn urgent_coverage(&self) -> Option<Coverage> {
+        self.standing.urgent.coverage.map(|old| Coverage { needs_check: self.leaves_check(), ..old.clone() })
+    }
+
+    /// Whether the urgent part's next file must still be compared with the log. A signer in doubt may miss a removal.
+    fn leaves_check(&self) -> bool {
+        self.doubt.is_some() || self.standing.urgent.needs_check() || self.standing.urgent_rivals().next().is_some()
+    }
+
+    fn known(&self) -> Known {
+        let Known { resumes, tallies } = &self.standing.known;
+        Known { resumes: *resumes, tallies: locked(&self.list.book).without_losses(self.tallies.clone(), tallies) }
+    }
+
+    fn publish(&mut self, kind: Kind, file: Bytes, coverage: Option<Coverage>) -> Result<()> {
+        let Standing { ledger, base, urgent, .. } = &self.standing;
+        let part = if kind == Kind::Base { base } else { urgent };
+        let may_clear = matches!(kind, Kind::UrgentChanges | Kind::Upkeep);
+        let beside = may_clear.then(|| standing::coverage(ledger, base.class).cloned());
+        let replaces = standing::logged_heads(ledger, part.class);
+        let content = Content::List(ListPart { file, replaces, beside, coverage, known: self.known() }.into());
+        // A device that has the other side's urgent release takes only an urgent one.
+        let urgent = kind != Kind::Base && (kind != Kind::Upkeep || part.is_unsettled);
+        let log_note = self.work.note().filter(|_| !matches!(kind, Kind::Notice | Kind::Upkeep));
+        let machine = &Machine { log_note, ..self.machine.clone() };
+        let (start, now) = (publish::list::start(machine, part.class), (self.clock)());
+        self.made.push(publish::decide(machine, &start, &Decision { content, urgent, now }, &|_| ())?);
+        Ok(())
+    }
+
+    /// Notes that a part needs no change for the work.
+    fn cover(&self, part: &Part<'_>, coverage: Option<&Coverage>, urgent_hash: &Hash) -> Result<()> {
+        let Some(hash) = part.sha256().filter(|_| coverage != part.coverage) else { return Ok(()) };
+        let Standing { base, urgent, .. } = &self.standing;
+        let cover = |state: &mut State| {
+            // An urgent release that has come in between may have cleared an id which the base only seemed to list.
+            let own = |ledger: &Ledger| ledger.own(urgent.class).map(|(_, own)| own.sha256);
+            if part.class == base.class && own(&self.machine.verify(state.clone())?) != Some(*urgent_hash) {
+                return Err(ListRefusal::Overtaken.of(part.class));
+            }
+            state.cover(part.class, &hash, coverage, Some(&self.known()));
+            Ok(())
+        };
+        self.machine.transact(cover).map_err(IssuerError::into_cause)
+    }
+}

@@ -1,0 +1,70 @@
+//! Getting back from the fleet the ids that a restored issuer has forgotten.
+//!
+//! It only ever adds. A forgotten removal must be made again, and a thief who signs during a restore can clear nothing.
+
+use driftcast_format::parcel::Parcel;
+use driftcast_format::payload::PayloadSpec;
+use driftcast_format::{Bytes, Timestamp, sha256};
+
+use super::attempt::ids_in;
+use super::coverage::Coverage;
+use super::{Change, List, Order, Pace};
+use crate::replica::state::State;
+use crate::{IssuerError, Result, build};
+
+/// What the log calls the source of such ids. No service's name has a colon.
+const SERVICE: &str = "restore:fleet";
+
+struct Relayed<'a>(&'a Parcel);
+
+impl build::Shelf for Relayed<'_> {
+    fn payload(&self, spec: &PayloadSpec) -> Option<Bytes> {
+        let mut payloads = self.0.payloads.iter().map(|payload| &payload.bytes);
+        payloads.find(|bytes| bytes.len() as u64 == spec.len && spec.matches(&sha256(bytes))).cloned()
+    }
+
+    fn bundle(&self, _: &[u8; 32]) -> Option<Bytes> {
+        None
+    }
+
+    fn has_answered(&self) -> bool {
+        true
+    }
+}
+
+impl List {
+    /// Whether the issuer's relay has heard a release for [`Self::recall`].
+    pub fn has_forgotten(&self) -> Result<bool> {
+        let ledger = self.ledger()?;
+        let standing = self.standing(&ledger);
+        Ok([&self.name, &self.urgent_part].into_iter().any(|part| standing.forgotten(part).next().is_some()))
+    }
+
+    /// Adds the ids of each forgotten release whose payloads are in `relayed`, and returns how many the list lacked.
+    pub fn recall(&self, relayed: &Parcel, now: Timestamp) -> Result<usize> {
+        let (ledger, mut count) = (self.fresh_ledger(&self.machine)?, 0);
+        self.download()?;
+        let standing = self.standing(&ledger);
+        let signed = self.editor(&self.machine, &standing, false)?.ok();
+        for (part, pace) in [(&self.urgent_part, Pace::Urgent), (&self.name, Pace::Routine)] {
+            for release in standing.forgotten(part) {
+                let Some(file) = build::bundle_of(release, &Relayed(relayed)) else { continue };
+                let mut ids = Vec::from_iter(ids_in(file, pace == Pace::Routine));
+                ids.retain(|id| match pace {
+                    Pace::Urgent => signed.as_ref().is_none_or(|signed| !signed.contains(id)),
+                    Pace::Routine | Pace::Bulk => !self.has(id),
+                });
+                count += ids.len();
+                self.record([&Change { order: Order { service: SERVICE.into(), pace, removes: None }, ids }], now)?;
+                self.upload()?;
+                // A coverage that claims nothing marks the release as taken in.
+                let mark = |state: &mut State| {
+                    state.cover(part, &release.sha256, Some(&Coverage { needs_check: true, ..<_>::default() }), None);
+                    Ok(())
+                };
+                self.machine.transact(mark).map_err(IssuerError::into_cause)?;
+            }
+        }
+        Ok(count)
+    }
+}
