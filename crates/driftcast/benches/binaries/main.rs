@@ -1,10 +1,11 @@
 //! What the real binaries cost: `cargo bench -p driftcast --bench binaries [-- PART...]`.
 //!
-//! The parts are `transfer`, `footprint`, `small`, `junk`, `publish`, `week`, `gateway`, `bulk`, `sharing`,
+//! The parts are `transfer`, `footprint`, `small`, `junk`, `publish`, `changes`, `week`, `gateway`, `bulk`, `sharing`,
 //! `paths`, `million`, `day` and `drawing`. Every bundle that arrives is compared with the one that was published.
 //! The exit code is 1 if a target is missed.
 
 mod bulk;
+mod changes;
 mod drawing;
 mod footprint;
 mod junk;
@@ -18,6 +19,9 @@ mod small;
 mod support;
 mod transfer;
 mod usage;
+#[allow(dead_code, reason = "the tests use the rest")]
+#[path = "../../tests/program/bucket/weed.rs"]
+mod weed;
 mod week;
 
 use std::process::ExitCode;
@@ -99,6 +103,7 @@ fn main() -> ExitCode {
         ("flash", small::measure_flash),
         ("junk", junk::measure),
         ("publish", publish::measure),
+        ("changes", changes::measure),
         ("week", week::measure),
         ("bulk", bulk::measure),
         ("gateway", links::measure_gateway),
