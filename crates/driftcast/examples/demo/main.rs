@@ -7,13 +7,14 @@
 mod support;
 mod view;
 
+use std::ffi::OsStr;
 use std::process::{Command, ExitCode};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
-use support::{Air, Device, Fleet, Process, noise};
+use support::{Air, Device, Fleet, Process, address, driftcast, noise, succeeds};
 use view::{Row, View};
 
 const PLACES: [&str; 7] = ["depot", "port", "bridge", "quarry", "pass", "farm", "mine"];
@@ -25,30 +26,22 @@ const LOSS: f64 = 0.1;
 const STOP_S: u64 = 3;
 const GIVE_UP_S: u64 = 180;
 
+const CARDS: u64 = 3_000;
+const STOLEN_CARD: &str = "4000123412341234";
+
 enum Step {
-    Publish { class: &'static str, bundle: Vec<u8>, urgent: bool, news: &'static str },
+    PublishMaps,
+    MakeList,
+    Revoke,
     StopIssuer,
 }
 
 /// What happens, and at which second.
-fn story() -> Vec<(u64, Step)> {
-    let maps = noise(2_000_000, 1);
-    let list = |serials| (0..serials).map(|n| hex::encode(noise(16, n)) + "\n").collect::<String>().into_bytes();
-    let revoke = |serials, news| Step::Publish { class: "revocations", bundle: list(serials), urgent: true, news };
-    vec![
-        (
-            1,
-            Step::Publish {
-                class: "maps",
-                bundle: maps,
-                urgent: false,
-                news: "2 MB of maps: more than one stop can carry",
-            },
-        ),
-        (10, revoke(1_500, "an urgent revocation list of 50 KB, which overtakes the maps")),
-        (36, revoke(1_501, "one more revoked serial: only the change travels")),
-        (42, Step::StopIssuer),
-    ]
+const STORY: [(u64, Step); 4] =
+    [(1, Step::PublishMaps), (10, Step::MakeList), (36, Step::Revoke), (42, Step::StopIssuer)];
+
+fn list(fleet: &Fleet, verb: &str, argument: impl AsRef<OsStr>) {
+    succeeds(driftcast().args(["list", verb]).arg(fleet.path("issuer")).arg("cards").arg(argument));
 }
 
 /// The places lie on a ring road. Half of the trucks go each way, with a leg out of all range
@@ -102,22 +95,35 @@ fn run(interrupted: &AtomicBool) -> Result<String, String> {
     let air = Air::new(TRUCKS + SENSORS + 1, LOSS);
     let name = |n| if n < TRUCKS { format!("t{:02}", n + 1) } else { format!("s{:02}", n - TRUCKS + 1) };
     let devices: Vec<Device> = (0..TRUCKS + SENSORS).map(|n| fleet.device(&name(n))).collect();
-    let _daemons: Vec<Process> =
-        devices.iter().enumerate().map(|(n, device)| device.start(&[air.link(n, RATE_BPS)])).collect();
+    let apis = Vec::from_iter(devices.iter().map(|_| address()));
+    let start = |(n, device): (usize, &Device)| {
+        device.start_as(device.run_command(&[air.link(n, RATE_BPS)]).arg(format!("--api={}", apis[n])))
+    };
+    let _daemons: Vec<Process> = devices.iter().enumerate().map(start).collect();
     let mut issuer = Some(fleet.start_issuer(&[air.link(devices.len(), RATE_BPS)]));
     air.place(devices.len(), Some(0));
 
-    let (mut story, mut view, started) = (story(), View::default(), Instant::now());
-    let mut published: Vec<(&str, Vec<u8>)> = Vec::new();
+    let (mut story, mut view, started) = (Vec::from(STORY), View::default(), Instant::now());
+    let (maps, mut is_revoked) = (noise(2_000_000, 1), false);
     while !interrupted.load(Ordering::SeqCst) {
         let at_s = started.elapsed().as_secs();
         (0..devices.len()).for_each(|n| air.place(n, place_of(n, at_s)));
         for (_, step) in story.extract_if(.., |(due_s, _)| *due_s <= at_s) {
             match step {
-                Step::Publish { class, bundle, urgent, news } => {
-                    fleet.publish_with(class, &bundle, if urgent { &["--urgent"] } else { &[] });
-                    view.tell(at_s, &format!("published {news}"));
-                    published.push((class, bundle));
+                Step::PublishMaps => {
+                    fleet.publish("maps", &maps);
+                    view.tell(at_s, "published 2 MB of maps: more than one stop can carry");
+                }
+                Step::MakeList => {
+                    let ids = String::from_iter((0..CARDS).map(|n| hex::encode(noise(16, n)) + "\n"));
+                    std::fs::write(fleet.path("cards"), ids).unwrap();
+                    list(&fleet, "init", fleet.path("cards"));
+                    view.tell(at_s, &format!("made a list of {CARDS} revoked cards; card {STOLEN_CARD} is not on it"));
+                }
+                Step::Revoke => {
+                    list(&fleet, "add", STOLEN_CARD);
+                    is_revoked = true;
+                    view.tell(at_s, &format!("revoked card {STOLEN_CARD}: only that id travels, ahead of the maps"));
                 }
                 Step::StopIssuer => {
                     drop(issuer.take());
@@ -125,11 +131,12 @@ fn run(interrupted: &AtomicBool) -> Result<String, String> {
                 }
             }
         }
-        let row = |(n, device)| Row::read(name(n), place_of(n, at_s), device, &published);
+        let row = |(n, device)| Row::read(name(n), place_of(n, at_s), (device, apis[n]), &maps, is_revoked);
         let rows = devices.iter().enumerate().map(row).collect::<Result<Vec<_>, _>>()?;
         view.show(at_s, &rows);
         if story.is_empty() && rows.iter().all(Row::is_current) {
-            return Ok(format!("After {at_s} s all {} devices hold both bundles, checked byte for byte.", rows.len()));
+            let count = rows.len();
+            return Ok(format!("After {at_s} s all {count} devices refuse the card, and hold the maps byte for byte."));
         }
         if at_s > GIVE_UP_S {
             return Err(format!("FAILED: some devices are still behind after {GIVE_UP_S} s."));

@@ -2,11 +2,13 @@
 
 use std::fmt::Write;
 use std::io::IsTerminal;
+use std::net::SocketAddr;
 
-use crate::PLACES;
+use serde_json::Value;
+
 use crate::support::Device;
+use crate::{PLACES, STOLEN_CARD};
 
-const CLASSES: [&str; 2] = ["revocations", "maps"];
 const BAR_WIDTH: usize = 30;
 /// Without a terminal, a line is printed this often.
 const LOG_EVERY_S: u64 = 3;
@@ -14,41 +16,41 @@ const LOG_EVERY_S: u64 = 3;
 pub struct Row {
     name: String,
     place: Option<usize>,
-    /// For each class, whether the device's active file is the newest bundle.
-    current: [bool; 2],
+    /// Whether the device says that the stolen card is listed, if it can tell.
+    listed: Option<bool>,
+    has_maps: bool,
 }
 
 impl Row {
-    /// Fails if a program on the device could read anything that was never published.
+    /// Asks the device's API about the card. Fails if a program on the device could read anything that was never signed.
     pub fn read(
         name: String,
         place: Option<usize>,
-        device: &Device,
-        published: &[(&str, Vec<u8>)],
+        (device, api): (&Device, SocketAddr),
+        maps: &[u8],
+        is_revoked: bool,
     ) -> Result<Self, String> {
-        let mut current = [false; 2];
-        for (class, current) in CLASSES.into_iter().zip(&mut current) {
-            let Some(active) = device.active(class) else { continue };
-            let mut newest_first = published.iter().rev().filter(|(name, _)| *name == class);
-            let behind = newest_first.position(|(_, bundle)| *bundle == active);
-            *current =
-                behind.ok_or_else(|| format!("FAILED: {name} has a {class} file that was never published."))? == 0;
+        let client = ureq::Agent::from(ureq::Agent::config_builder().proxy(None).build());
+        let reply = client.get(format!("http://{api}/lists/cards/{STOLEN_CARD}")).call();
+        let answer = reply.ok().and_then(|reply| serde_json::from_reader(reply.into_body().into_reader()).ok());
+        let (listed, active) = (answer.and_then(|answer: Value| answer["listed"].as_bool()), device.active("maps"));
+        if active.as_ref().is_some_and(|active| active != maps) || (listed == Some(true) && !is_revoked) {
+            return Err(format!("FAILED: {name} has something that was never published."));
         }
-        Ok(Self { name, place, current })
+        Ok(Self { name, place, listed, has_maps: active.is_some() })
     }
 
     pub fn is_current(&self) -> bool {
-        self.current == [true; 2]
+        self.listed == Some(true) && self.has_maps
     }
 
     fn cell(&self) -> String {
-        let mark = |current, lit| if current { lit } else { "\x1b[2m.\x1b[0m" };
-        format!(
-            "{}{}{} ",
-            self.name,
-            mark(self.current[0], "\x1b[1;31mR\x1b[0m"),
-            mark(self.current[1], "\x1b[1;32mM\x1b[0m")
-        )
+        let card = match self.listed {
+            Some(true) => "\x1b[1;31mR\x1b[0m",
+            Some(false) => "c",
+            None => "\x1b[2m?\x1b[0m",
+        };
+        format!("{}{card}{} ", self.name, if self.has_maps { "\x1b[1;32mM\x1b[0m" } else { "\x1b[2m.\x1b[0m" })
     }
 }
 
@@ -66,15 +68,19 @@ impl View {
     }
 
     pub fn show(&mut self, at_s: u64, rows: &[Row]) {
-        let counts = [0, 1].map(|class| rows.iter().filter(|row| row.current[class]).count());
+        let [clear, revoked] = [false, true].map(|listed| rows.iter().filter(|row| row.listed == Some(listed)).count());
+        let maps = rows.iter().filter(|row| row.has_maps).count();
         if !std::io::stdout().is_terminal() {
             if at_s >= self.next_log_s {
                 self.next_log_s = at_s + LOG_EVERY_S;
-                println!("{at_s:3} s  newest revocations on {:2} devices, maps on {:2}", counts[0], counts[1]);
+                println!(
+                    "{at_s:3} s  the card is clear on {clear:2} devices and revoked on {revoked:2}; maps on {maps:2}"
+                );
             }
             return;
         }
-        let mut picture = format!("\n{at_s:3} s  t: truck  s: sensor  R: newest revocations  M: maps\n\n");
+        let mut picture =
+            format!("\n{at_s:3} s  t: truck  s: sensor  the card is  ?: unknown  c: clear  R: revoked  M: maps\n\n");
         for (place, name) in
             PLACES.into_iter().enumerate().map(|(place, name)| (Some(place), name)).chain([(None, "on the road")])
         {
@@ -82,7 +88,7 @@ impl View {
             let _ = writeln!(picture, "{name:>12}  {cells}");
         }
         picture.push('\n');
-        for (class, count) in CLASSES.into_iter().zip(counts) {
+        for (class, count) in [("card clear", clear), ("card revoked", revoked), ("maps", maps)] {
             let bar = "#".repeat(count * BAR_WIDTH / rows.len());
             let _ = writeln!(picture, "{class:>12}  [{bar:BAR_WIDTH$}] {count}/{}", rows.len());
         }
