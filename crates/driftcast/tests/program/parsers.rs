@@ -33,6 +33,11 @@ fn no_frames_panic_a_node_or_activate_unsigned_bytes() {
 }
 
 #[test]
+fn no_damage_to_a_lists_log_makes_up_an_id_or_outlasts_an_intact_copy() {
+    holds("list_logs", checks::list_logs);
+}
+
+#[test]
 fn no_capsule_activates_unsigned_bytes_or_keeps_a_genuine_one_out() {
     holds("capsules", checks::capsules);
 }
