@@ -49,6 +49,32 @@ release of 10 bytes cost 2.8 KB, of which 2 KB were pages that said nothing new.
 | A relayed revocation may have what the reserve holds above half, and not a third of it: 45 KB at 1 MB a day | not fetched | under 1 s |
 | The issuer keeps the latest revocation beyond its 16 versions: a gateway that caught up from a parcel | cannot offer it | under 1 s |
 
+## Haste
+
+With all of that, `patchy-cell` had a C99 of 18 s, where 10 s was wanted. A truck that comes back is found by the next probe, and an even share of 22% sends one every 14 to 28 s.
+One every 6 s would take most of the budget. But nearly all probes have nothing to bring, and the end that holds a revocation knows when one has.
+
+So a silent peer that lacks a revocation is tried in *haste*, from the general bucket, at the pace at which an hour takes a quarter of it.
+
+| How to bound it | Why not |
+|---|---|
+| A deeper burst for all probes | Idle probes use it up before the revocation comes. |
+| So many bytes for each revocation | A peer that has gone for good would take a computed 70% of the budget, with one revocation an hour. |
+| The first hour of each silence (chosen) | It needs no state, and only the peer can start it again. |
+
+Only the last was built. Haste stops once the general bucket has lost a third, so many silent peers hold up no download. A peer that is known to pay for what it hears gets none.
+
+The C99 on seeds 1 to 5 is 8.2, 8.0, 9.1, 7.4 and 10.2 s, and one seed still misses. A day of silence still takes under a quarter of the budget.
+
+This helps where the holder has the budget and can reach its peer, as in the simulator. A truck behind a NAT must find its gateway by its own polls, and those have not changed.
+
+## A budget that is too small
+
+The daemon warns of a budget whose upkeep cannot pay for a poll of each peer every five minutes, or whose locked reserve cannot pay for four frames. The sizes are computed from the meter's shares and the cost
+of a poll, and not measured. That cost is 265 bytes if the NAT forgets the truck between polls, and 75 if not. A mirror's 360 bytes are worked back from the 500 kB under which its link skips polls.
+
+A refusal was the other choice. It would stop a truck that runs today, and a slow revocation is better than none.
+
 ## The order of revocations
 
 A truck that has long been away lacks a revocation in nearly every class, and took the shortest first. At 4 kbit/s, the latest (28 KB) came after 30 older ones of

@@ -32,6 +32,24 @@ fn a_day_of_silence_takes_under_a_quarter_of_the_budget_and_what_waited_comes_wi
 }
 
 #[test]
+fn a_peer_that_lacks_a_revocation_is_found_in_seconds_and_one_that_has_gone_is_paid_for_once() {
+    for seed in 0..10 {
+        let (mut line, mut signer) = cut_line(1_000_000, seed);
+        let all = [publish(&mut line, &mut signer, 0, 100, true)];
+        line.run((5 + 4 * seed) * MINUTE);
+        line.loss = 0.0;
+        assert!(line.deliver(&all, 10 * SECOND), "seed {seed}");
+    }
+    let (mut line, mut signer) = cut_line(1_000_000, 1);
+    let before = line.sent_bytes[GATEWAY];
+    for _hour in 0..24 {
+        publish(&mut line, &mut signer, 0, 100, true);
+        line.run(60 * MINUTE);
+    }
+    assert!(line.sent_bytes[GATEWAY] - before < 270_000, "{:?}", line.sent_bytes);
+}
+
+#[test]
 fn word_that_the_path_is_back_ends_the_pause_at_once() {
     for seed in 0..5 {
         let (mut line, mut signer) = cut_line(100_000, seed);

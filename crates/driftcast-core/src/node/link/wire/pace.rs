@@ -21,6 +21,14 @@ const PROBE_US: u64 = 10_000_000;
 const ASKING_EVERY: u32 = 4;
 /// A peer that holds back may hear, and pay for, what it cannot afford to answer. Its pause doubles after so many probes.
 const PROBES_PER_DOUBLING: u32 = 8;
+/// A peer that lacks a revocation is tried in *haste* until it has been silent for this long. Most gaps in coverage are
+/// shorter. Only the peer can start that time again, so one that has gone for good is paid for once.
+const HASTE_US: u64 = 3_600_000_000;
+/// Haste takes at most one part in this many of what ordinary data may spend. With the probes, that is under a quarter of
+/// a day's budget.
+const HASTE_PARTS: u64 = 4;
+/// No budget makes it quicker than this.
+const HASTY_PAUSE_US: u64 = PROBE_US / 2;
 
 #[derive(Default)]
 pub struct Pace {
@@ -44,6 +52,8 @@ pub enum Prospect {
     Silent { holds_back: bool },
     /// It has more to give, and a [`Pursuit`] pays for the tries.
     Pursued,
+    /// It is silent and lacks a revocation, so ordinary bytes pay for a try after this pause.
+    Behind { pause_us: u64 },
 }
 
 impl Pace {
@@ -71,6 +81,15 @@ impl Pace {
         self.tries < 2 * ASKING_EVERY || self.tries.is_multiple_of(ASKING_EVERY)
     }
 
+    /// The pause between tries in haste for a peer that was last `heard_at` that time, while those are quicker than probes.
+    /// They stop once a third of the ordinary bytes are spent, so no number of silent peers holds up a download.
+    pub fn hasty_pause_us(&self, allowance: Allowance, heard_at: Uptime) -> Option<u64> {
+        let pause_us = (self.tried_bytes as u64 * HASTE_PARTS * HASTE_US).checked_div(allowance.ordinary_bytes)?;
+        let is_quicker = allowance.probe_gap_us(self.tried_bytes).is_none_or(|gap_us| pause_us < gap_us);
+        let is_spare = allowance.long_bytes >= allowance.ordinary_bytes / 2;
+        (is_quicker && is_spare && self.tried_at.since(heard_at) < HASTE_US).then_some(pause_us.max(HASTY_PAUSE_US))
+    }
+
     /// When the next try may go.
     pub fn free_at(&self, timing: &Timing, allowance: Allowance, prospect: Prospect) -> Uptime {
         let Some(times) = self.tries.checked_sub(QUICK_TRIES).filter(|_| !self.is_excused) else { return Uptime(0) };
@@ -83,6 +102,7 @@ impl Pace {
             }
             Prospect::Silent { .. } => timing.longest_retry_us().max(PROBE_US).max(affordable_us),
             Prospect::Pursued => timing.longest_retry_us().max(pursuit::PAUSE_US),
+            Prospect::Behind { pause_us } => timing.longest_retry_us().max(pause_us),
         };
         self.tried_at + (pause_us(timing, narrow(times), longest_us) as f64 * (0.75 + self.jitter / 2.0)) as u64
     }

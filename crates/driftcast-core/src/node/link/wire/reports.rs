@@ -71,7 +71,8 @@ impl Peer {
             None if self.timers.timing.permits_report(allowance) => Some(purpose),
             _ => self.admits(allowance, purpose).then_some(purpose),
         };
-        let is_retry = self.is_paced() && (self.pace.is_retrying() || self.is_silent()) && !self.is_pursuing(allowance);
+        let is_pressed = self.is_pursuing(allowance) || self.hasty_pause_us(allowance).is_some();
+        let is_retry = self.is_paced() && (self.pace.is_retrying() || self.is_silent()) && !is_pressed;
         // A turn that is kept for urgent frames is not for a probe.
         let may_probe = own.is_some() || (self.theirs.is_none() && self.own.holds_back);
         let probe = allowance.probe_us_per_byte.filter(|_| may_probe).map(|_| Traffic::Probe);
@@ -85,6 +86,13 @@ impl Peer {
         has_more && self.has_given_urgent && self.pace.pursuit.is_affordable(allowance, self.best_bytes)
     }
 
+    /// The pause between tries, if a silent peer lacks a revocation and only this end is known to pay for them.
+    fn hasty_pause_us(&self, allowance: Allowance) -> Option<u64> {
+        let is_behind = self.unanswered > 0 && self.disagrees() && !self.may_lack();
+        let (_, heard_at) = self.theirs.filter(|_| is_behind && !self.is_held() && !self.quiet.repeats)?;
+        self.pace.hasty_pause_us(allowance, heard_at)
+    }
+
     fn paced_until(&self, allowance: Allowance) -> Uptime {
         let holds_back = self.is_peer_holding_back();
         // Two ends that answer each other and still disagree never will agree.
@@ -92,7 +100,9 @@ impl Peer {
         let prospect = match self.unanswered {
             _ if self.is_pursuing(allowance) => Prospect::Pursued,
             0 => Prospect::Answers { longest_us: if is_hopeless { LONGEST_NOTICE_US } else { LONGEST_SILENCE_US } },
-            _ => Prospect::Silent { holds_back },
+            _ => self
+                .hasty_pause_us(allowance)
+                .map_or(Prospect::Silent { holds_back }, |pause_us| Prospect::Behind { pause_us }),
         };
         if self.is_paced() { self.pace.free_at(&self.timers.timing, allowance, prospect) } else { Uptime(0) }
     }
