@@ -9,7 +9,9 @@ use crate::node::Node;
 /// No advance takes this share of the refill, which upkeep and the reserves may need.
 const SURE_REFILL_SHARE: f64 = 0.3;
 /// A revocation needs this many frames beside its bytes, since it is asked for in whole frames and with a spare symbol.
-const SPARE_FRAMES: f64 = 3.0;
+pub const SPARE_FRAMES: f64 = 3.0;
+/// A new root may be followed by this many frames, with the next roots or the releases that it has signed again.
+const KEYS_FRAMES: f64 = 4.0;
 
 #[derive(Clone, Debug, Default)]
 pub struct Advances {
@@ -22,6 +24,8 @@ pub struct Advances {
     pub follows_crash: bool,
     /// See [`Node::own_routine_versions`]. It shows a change that came too fast to be seen lacking.
     routine_versions: Option<u64>,
+    /// The epoch of the device's keys.
+    epoch: Option<u32>,
 }
 
 impl Meter {
@@ -39,6 +43,12 @@ impl Meter {
         let small_bytes = self.depth(GENERAL) as u64;
         let lacked_bytes: u64 = node.own_needs(false).filter(|bytes| *bytes <= small_bytes).sum();
         self.advances.lacked_bytes = 0.0;
+        // Until it has the last root, the device cannot know that it lacks a revocation. A peer rations its answers
+        // to a link that holds back, so it is the general bucket that is filled.
+        let epoch = node.trust().epoch();
+        if self.advances.epoch.replace(epoch).is_some_and(|old| old < epoch) {
+            self.advance_to_changes(KEYS_FRAMES * self.frame_bytes);
+        }
         if let Some(bytes) = node.own_needs(true).min() {
             self.advance_to_revocation(bytes as f64);
         }

@@ -346,6 +346,10 @@ impl Peer {
             lacked.extend(self.probably_lost(catalog, heard));
         }
         advert::lacked(cx.view, heard, |statement| lacked.push(statement));
+        // The peer reports after each root, and would be sent the ones after it again. Rationed answers are too rare for that.
+        if self.is_paced() && !is_held {
+            lacked.retain(|it| it.head().kind != Kind::Root || it.head().version.epoch() <= heard.epoch.max(1) + 1);
+        }
         if !is_held && !self.disagrees() {
             lacked.extend(advert::revocations(catalog, heard.sought).map(|revocation| revocation.statement()));
         }
