@@ -20,6 +20,8 @@ use crate::node::{Allowance, Node, Share, Traffic};
 use crate::{ClassName, Now, Uptime, Version};
 
 const DAY_US: f64 = 86_400e6;
+/// Two polls must fit in the ten minutes in which a revocation is promised, since one may be lost.
+const POLL_US: f64 = 300e6;
 /// A wall clock that reads earlier than 2024 has never been set.
 const EARLIEST_WALL_MS: i64 = 1_704_067_200_000;
 /// Ordinary data waits until this much has come in, since a request for less would cost too much beside its answer.
@@ -77,6 +79,15 @@ const LOCKED_SHARE: f64 = 0.4;
 /// While the device lacks such a revocation and the reserve holds less than [`LOCKED_SHARE`], the reserve takes this
 /// much of the refill.
 const NEEDY_REFILL_SHARE: f64 = 0.35;
+
+/// The smallest budget that keeps the ten minutes once ordinary data has spent all that it may. Its upkeep pays for two
+/// polls of `poll_bytes` in that time, and what its reserve keeps pays for a revocation of one frame.
+pub fn least_bytes_per_day(poll_bytes: usize, frame_bytes: usize) -> u64 {
+    let (frame_bytes, polls_bytes) = (frame_bytes as f64, poll_bytes as f64 * DAY_US / POLL_US);
+    let refill_bytes = polls_bytes / UPKEEP_REFILL_SHARE + OVERDRAWN_FRAMES * frame_bytes;
+    let revocation_bytes = (1.0 + advances::SPARE_FRAMES) * frame_bytes;
+    (refill_bytes / (1.0 - DEPTHS.iter().sum::<f64>())).max(revocation_bytes / (LOCKED_SHARE * DEPTHS[RESERVE])) as u64
+}
 
 /// The circumstances in which a meter starts.
 #[derive(Clone, Copy, Debug)]

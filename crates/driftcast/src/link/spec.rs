@@ -101,12 +101,17 @@ impl LinkSpec {
     }
 
     /// Settles which of a device's links pass on the classes that it does not take. A lone link to one peer, which nobody
-    /// can name, has nobody to give them to. A device that `has_mirror` always has.
+    /// can name, has nobody to give them to, and nor has a device with only uplinks anybody worth a budget's bytes. One
+    /// that `has_mirror` always has.
     pub(crate) fn settle_relaying(links: &mut [Self], has_mirror: bool) {
         let has_one_peer = |link: &Self| matches!(&link.medium, Medium::Udp { peers, .. } if peers.len() == 1);
         match links {
             _ if has_mirror => links.iter_mut().for_each(|link| _ = link.passes_on.take()),
             [link] if link.is_uplink() && has_one_peer(link) => _ = link.passes_on.get_or_insert(false),
+            _ if links.iter().all(Self::is_uplink) => {
+                let metered = links.iter_mut().filter(|link| link.budget_bytes_per_day.is_some());
+                metered.for_each(|link| _ = link.passes_on.get_or_insert(false));
+            }
             _ => {}
         }
     }
@@ -332,4 +337,26 @@ fn multicast(group: &str, options: &mut Options) -> Result<Medium> {
     }
     ensure!(group.is_ipv4() || interface.is_some(), "an IPv6 group needs interface=NAME");
     Ok(Medium::Multicast { group, interface })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_device_that_others_can_reach_spends_a_budget_on_their_classes() {
+        let (gateways, mirror) = ("udp://[::]:0?peer=a:1&peer=b:1&budget=5MB", "https://example.net/fleet?budget=5MB");
+        for (texts, passes_on) in [
+            (&[gateways][..], false),
+            (&[mirror], false),
+            (&[gateways, mirror], false),
+            (&[&format!("{mirror}&relay=own")], true),
+            (&[gateways, "multicast://239.0.0.1:7400"], true),
+            (&["udp://[::]:7400?peer=a:1&budget=5MB"], true),
+        ] {
+            let mut links = Vec::from_iter(texts.iter().map(|text| parse(text).unwrap()));
+            LinkSpec::settle_relaying(&mut links, false);
+            assert_eq!(links.iter().any(LinkSpec::passes_on), passes_on, "{texts:?}");
+        }
+    }
 }

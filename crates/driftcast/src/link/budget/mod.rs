@@ -2,6 +2,7 @@
 
 mod file;
 mod in_memory;
+mod least;
 mod queue;
 
 use std::collections::BTreeSet;
@@ -69,6 +70,9 @@ impl Budget {
             Saved::unknown(bytes_per_day)
         });
         let frame_bytes = spec.mtu.min(USUAL_MTU) + MAX_OVERHEAD_BYTES;
+        if let Some(warning) = least::warning(spec, frame_bytes) {
+            warn!("link {link}: {warning}");
+        }
         let start = Start { now, boot_id, is_uplink: spec.is_uplink() };
         let mut meter = Meter::resume(bytes_per_day, frame_bytes, saved, start);
         if spec.fetches() {
