@@ -42,9 +42,11 @@ pub fn for_commons(limit_bytes: u64) -> u64 {
     if share_bytes < COMMONS_BYTES[0] { 0 } else { share_bytes.min(COMMONS_BYTES[1]) }
 }
 
-/// What a gateway may keep of the symbols that its guests draw. With the least limit, that is a few blocks.
-pub fn for_stock(limit_bytes: u64) -> u64 {
-    (limit_bytes.saturating_sub(RESERVED_BYTES) / 4).clamp(STOCK_BYTES[0], STOCK_BYTES[1])
+/// What a gateway's link may keep of the symbols that its guests draw, if it has this `share` of the room for guests. The
+/// least is a few blocks.
+pub fn for_stock(limit_bytes: u64, share: f64) -> u64 {
+    let all_bytes = (limit_bytes.saturating_sub(RESERVED_BYTES) / 4).min(STOCK_BYTES[1]);
+    STOCK_BYTES[0].max((all_bytes as f64 * share) as u64)
 }
 
 /// What the guests of one UDP link may take. A small device is no gateway, and needs the rest for its own bundles.

@@ -93,6 +93,7 @@ impl Drawer {
         self.flight.note_overdue(now);
         self.flight.retain(|tag| wants.iter().any(|want| want.tag == tag));
         (self.look_at, self.has_urgent) = (None, wants.iter().any(|want| want.is_urgent));
+        self.pauses.is_metered |= wants.iter().any(|want| (1..u64::MAX).contains(&want.most_bytes));
         let mut traffic = None;
         for want in wants {
             let held_until = self.pauses.held_until(want.tag).max(self.flight.ready_at(want.is_urgent));
@@ -115,9 +116,11 @@ impl Drawer {
     fn ask(&mut self, now: Uptime, want: &Want<'_>) -> Option<Ask> {
         let geometry = want.lack.geometry();
         let per_frame = (self.config.mtu.saturating_sub(PROOF_BYTES) / geometry.symbol_size).max(1);
-        let frame_bytes = per_frame * geometry.symbol_size + PROOF_BYTES + self.config.frame_overhead;
-        // Proofs and padding may take an eighth more than usual.
-        let paid_bytes = (want.most_bytes / 9 * 8).saturating_sub(self.flight.bytes());
+        let frame_bytes =
+            self.config.mtu.min(per_frame * geometry.symbol_size + PROOF_BYTES) + self.config.frame_overhead;
+        // Proofs and padding may take an eighth more than usual, except in the last frame that can be paid for.
+        let last_bytes = want.most_bytes.min((self.config.mtu + self.config.frame_overhead) as u64);
+        let paid_bytes = (want.most_bytes / 9 * 8).max(last_bytes).saturating_sub(self.flight.bytes());
         let frames = self.flight.room_bytes(now, want.is_urgent).min(paid_bytes) as usize / frame_bytes;
         let most = (frames.min(Ask::MAX_BYTES / (per_frame * geometry.symbol_size)) as u32, per_frame as u32);
         let (mut runs, is_short) = picking::pick(want, self.flight.leaves_of(want.tag), most);

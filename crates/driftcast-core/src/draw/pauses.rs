@@ -6,6 +6,8 @@ use crate::Uptime;
 
 /// However short the gateway's pauses are, each in a row is twice as long as the last, between these bounds.
 const LEAST_WAIT_US: (u64, u64) = (25_000, 5_000_000);
+/// A guest that pays for its asks doubles them further for what is ordinary, so hours of waiting cost it little.
+const METERED_WAIT_US: (u64, u64) = (LEAST_WAIT_US.0, 120_000_000);
 /// No longer pause is believed, for an ordinary payload and for an urgent one.
 const LONGEST_WAIT_US: [u64; 2] = [60_000_000, 10_000_000];
 /// A gateway often hears of a release a moment after its guest, which has two. So the first misses are only waited out.
@@ -14,7 +16,10 @@ const MISS_PAUSES_US: [u64; 2] = [1_000_000, 2_000_000];
 const ABSENT_US: (u64, u64) = (20_000_000, 3_600_000_000);
 
 #[derive(Default)]
-pub struct Pauses(BTreeMap<[u8; 4], Pause>);
+pub struct Pauses {
+    all: BTreeMap<[u8; 4], Pause>,
+    pub is_metered: bool,
+}
 
 #[derive(Default)]
 struct Pause {
@@ -25,25 +30,27 @@ struct Pause {
 
 impl Pauses {
     pub fn held_until(&self, tag: [u8; 4]) -> Uptime {
-        self.0.get(&tag).map_or(Uptime(0), |pause| pause.until)
+        self.all.get(&tag).map_or(Uptime(0), |pause| pause.until)
     }
 
     pub fn absent_until(&self, tag: [u8; 4]) -> Uptime {
-        let absent = self.0.get(&tag).filter(|pause| usize::from(pause.misses) > MISS_PAUSES_US.len());
+        let absent = self.all.get(&tag).filter(|pause| usize::from(pause.misses) > MISS_PAUSES_US.len());
         absent.map_or(Uptime(0), |pause| pause.until)
     }
 
     /// Several asks that were open together count as one.
     pub fn wait(&mut self, now: Uptime, tag: [u8; 4], pause_us: u64, is_urgent: bool) {
-        let pause = self.0.entry(tag).or_default();
+        let pause = self.all.entry(tag).or_default();
         if pause.until <= now {
-            let pause_us = pause_us.clamp(doubled(LEAST_WAIT_US, pause.waits), LONGEST_WAIT_US[usize::from(is_urgent)]);
+            let least_us =
+                doubled(if self.is_metered && !is_urgent { METERED_WAIT_US } else { LEAST_WAIT_US }, pause.waits);
+            let pause_us = pause_us.min(LONGEST_WAIT_US[usize::from(is_urgent)]).max(least_us);
             *pause = Pause { until: now + pause_us, waits: pause.waits.saturating_add(1), misses: 0 };
         }
     }
 
     pub fn miss(&mut self, now: Uptime, tag: [u8; 4]) {
-        let pause = self.0.entry(tag).or_default();
+        let pause = self.all.entry(tag).or_default();
         let absent_us = || doubled(ABSENT_US, pause.misses - MISS_PAUSES_US.len() as u8);
         pause.until = now + MISS_PAUSES_US.get(usize::from(pause.misses)).copied().unwrap_or_else(absent_us);
         pause.misses = pause.misses.saturating_add(1);
@@ -51,11 +58,11 @@ impl Pauses {
 
     /// Symbols have come. A pause that is running stays.
     pub fn forget(&mut self, tag: [u8; 4]) {
-        self.0.entry(tag).and_modify(|pause| (pause.waits, pause.misses) = (0, 0));
+        self.all.entry(tag).and_modify(|pause| (pause.waits, pause.misses) = (0, 0));
     }
 
     pub fn retain(&mut self, stays: impl Fn([u8; 4]) -> bool) {
-        self.0.retain(|tag, _| stays(*tag));
+        self.all.retain(|tag, _| stays(*tag));
     }
 }
 

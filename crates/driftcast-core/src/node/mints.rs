@@ -24,8 +24,8 @@ pub const STOREKEEPER: LinkId = LinkId(u32::MAX - 1);
 
 pub struct Mints {
     pub commons: Commons,
-    /// What has been minted for the [`STOREKEEPER`], and waits to be taken.
-    pub stocked: Vec<(PayloadId, Arc<Subtree>)>,
+    /// What has lately been minted for the [`STOREKEEPER`], and when. A node may have one for each of several links.
+    pub stocked: Vec<(Uptime, PayloadId, Arc<Subtree>)>,
     /// The slots whose subtrees go into the commons once they are minted.
     for_commons: BTreeSet<(PayloadId, u32)>,
     slots: BTreeMap<(PayloadId, u32), Slot>,
@@ -128,7 +128,8 @@ impl Mints {
             self.commons.insert(now, id, subtree);
         }
         self.for_commons.remove(&(id, index));
-        self.stocked.extend(subtree.filter(|_| waiting.contains(&STOREKEEPER)).map(|subtree| (id, subtree.clone())));
+        self.stocked
+            .extend(subtree.filter(|_| waiting.contains(&STOREKEEPER)).map(|subtree| (now, id, subtree.clone())));
         self.slots.retain(|_, slot| !slot.is_freed());
         self.ready.retain(|key| matches!(self.slots.get(key), Some(Slot::Ready(..))));
         self.ready.extend(subtree.map(|_| (id, index)));

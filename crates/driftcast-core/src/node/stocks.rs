@@ -9,6 +9,9 @@ use super::{LinkId, Node};
 use crate::payload::{PayloadId, PayloadSpec};
 use crate::{Now, Uptime};
 
+/// A minted subtree waits this long for each link that has ordered it.
+const STOCKED_US: u64 = 100_000;
+
 /// A payload that the node has, or is fetching.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Supply {
@@ -52,22 +55,25 @@ impl Node {
     ///
     /// Until a payload has been indexed, the first subtree of each block costs as much as the whole block. The others
     /// are refused meanwhile, if another of that block `is_ordered`.
-    pub fn order_stock(&mut self, id: PayloadId, index: u32, is_ordered: impl Fn(u32) -> bool) -> bool {
+    pub fn order_stock(&mut self, now: Uptime, id: PayloadId, index: u32, is_ordered: impl Fn(u32) -> bool) -> bool {
         let (view, effects) = self.state.for_links();
         let Some(holding) = view.holdings.get(&id).filter(|holding| holding.partial().is_none()) else { return false };
         let is_free = holding.covering_span(index).is_some_and(|span| !span.at(span.height).any(is_ordered));
         if let Some(subtree) = is_free.then(|| effects.mints.get(holding, index, STOREKEEPER)).flatten() {
-            effects.mints.stocked.push((id, subtree));
+            effects.mints.stocked.push((now, id, subtree));
         }
         self.state.queue_mints();
         is_free
     }
 
-    /// The subtrees that have been minted since the last call.
-    pub fn take_stocks(&mut self) -> Vec<Stock> {
+    /// The subtrees that have just been minted, of those that the caller has ordered. Call it after each finished job.
+    pub fn take_stocks(&mut self, now: Uptime, is_ordered: impl Fn(PayloadId, u32) -> bool) -> Vec<Stock> {
         let (view, effects) = self.state.for_links();
-        let minted = effects.mints.stocked.drain(..);
-        minted.filter_map(|(id, subtree)| Some(Stock::new(view.holdings.get(&id)?, subtree))).collect()
+        let minted = effects.mints.stocked.iter().filter(|(_, id, subtree)| is_ordered(*id, subtree.index()));
+        let stocks = minted.filter_map(|(_, id, subtree)| Some(Stock::new(view.holdings.get(id)?, subtree.clone())));
+        let stocks = stocks.collect();
+        effects.mints.stocked.retain(|(at, ..)| now.since(*at) < STOCKED_US);
+        stocks
     }
 
     /// Keeps a payload for a while even if its release is superseded, since guests are drawing it.

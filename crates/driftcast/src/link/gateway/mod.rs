@@ -138,6 +138,7 @@ impl Gateway {
         wiring.counts().evicted_peers += shared.rows.limit_to(most.rows) as u64;
         let is_crowded = self.rows() > FEW_ROWS;
         shared.stockroom.note_guests(self.rows());
+        self.storekeeper.others_share = 1.0 - most.rows as f64 / shared.capacity.rows as f64;
         if named != bulletin.named || is_crowded != bulletin.is_crowded || !cookies.has_key_of(&bulletin.cookies) {
             let new: Vec<_> = named.difference(&bulletin.named).copied().collect();
             shared.publish(Bulletin { named, is_crowded, cookies: cookies.clone(), ..Bulletin::clone(&bulletin) });
@@ -169,7 +170,9 @@ impl Gateway {
         self.saver.iter_mut().for_each(|saver| saver.follow(wiring.node()));
         // Guests ask as soon as they are told of a release, so the stock must know of it first.
         let clocks = wiring.now;
-        self.storekeeper.keep(wiring.node_mut(), clocks, &self.shared.stockroom);
+        if self.shared.stockroom.is_in_use() {
+            self.storekeeper.keep(wiring.node_mut(), clocks, &self.shared.stockroom);
+        }
         if self.editor.edit(wiring.node_mut(), now, &self.shared) {
             self.crew.iter().for_each(Crew::wake);
         }

@@ -3,11 +3,11 @@
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
-use driftcast_core::Uptime;
 use driftcast_core::node::Stock;
 use driftcast_core::payload::{SUBTREE_HEIGHT, SUBTREE_LEAVES};
 use driftcast_core::wire::draw::{Ask, Draw, Run, stocked_leaves};
 use driftcast_core::wire::{self, MAX_PARTS, Part};
+use driftcast_core::{MIN_MTU, Uptime};
 use driftcast_store::locked;
 
 use super::batch::Batch;
@@ -103,7 +103,7 @@ impl Counter {
     /// Queues an ask, or returns what to say instead.
     fn take_ask(&mut self, now: Uptime, mut customer: Customer, ask: &Ask, ware: Option<&Ware>) -> Option<Draw> {
         let (tag, first) = (ask.tag, ask.runs.first()?.first);
-        let mtu = self.shared.config.mtu.min(customer.mtu.min(ask.mtu).into());
+        let mtu = self.shared.config.mtu.min(MIN_MTU.max(customer.mtu.min(ask.mtu).into()));
         let Some(ware) = ware.filter(|ware| ware.geometry.symbol_size + LEAST_HEADER_BYTES <= mtu) else {
             return Some(Draw::Absent { tag });
         };

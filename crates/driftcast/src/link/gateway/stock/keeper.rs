@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use driftcast_core::node::{Node, Stock, Supply};
-use driftcast_core::payload::SUBTREE_HEIGHT;
+use driftcast_core::payload::{PayloadId, SUBTREE_HEIGHT};
 use driftcast_core::wire::draw::stocked_leaves;
 use driftcast_core::{Now, Uptime, memory};
 
@@ -27,6 +27,8 @@ const AHEAD_DIVISOR: u64 = 4;
 
 #[derive(Default)]
 pub struct Storekeeper {
+    /// The share of the node's room for guests that its other links have. They have as much of its room for stocks.
+    pub others_share: f64,
     wares: Wares,
     held_bytes: u64,
     /// The node's count of changes at the last review, and when that was.
@@ -43,13 +45,14 @@ pub struct Storekeeper {
 impl Storekeeper {
     /// Call it in each turn of the node's thread.
     pub fn keep(&mut self, node: &mut Node, now: Now, room: &Stockroom) {
-        let limit_bytes = memory::for_stock(node.memory_limit_bytes());
+        let limit_bytes = memory::for_stock(node.memory_limit_bytes(), 1.0 - self.others_share);
         let is_fresh = |(changes, at)| changes == node.changes() && now.uptime.since(at) < REVIEW_US;
         let is_reviewed = !self.reviewed.is_some_and(is_fresh);
         if is_reviewed {
             self.review(node, now);
         }
-        let (orders, stocks) = (room.take_orders(), node.take_stocks());
+        let is_ordered = |id: PayloadId, index| self.minting.contains_key(&(id.tag(), index));
+        let (orders, stocks) = (room.take_orders(), node.take_stocks(now.uptime, is_ordered));
         if !is_reviewed && orders.is_empty() && stocks.is_empty() {
             return;
         }
@@ -144,7 +147,7 @@ impl Storekeeper {
             let Some(ware) = self.wares.get(&tag) else { continue };
             let most = if ware.may_be_urgent && count > 0 { 2 * MINTS } else { MINTS };
             let is_ordered = |other| self.minting.contains_key(&(tag, other));
-            if self.minting.len() < most && node.order_stock(ware.id, index, is_ordered) {
+            if self.minting.len() < most && node.order_stock(now, ware.id, index, is_ordered) {
                 self.wanted.remove(&(tag, index));
                 self.minting.insert((tag, index), now);
             }

@@ -44,6 +44,7 @@ pub struct Stockroom {
     wares: Mutex<Arc<Wares>>,
     orders: Mutex<Orders>,
     is_offered: AtomicBool,
+    is_in_use: AtomicBool,
     /// Wakes the node's thread.
     pub bell: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
@@ -68,6 +69,12 @@ impl Shelf {
 impl Stockroom {
     pub fn note_guests(&self, guests: usize) {
         self.is_offered.store(guests >= LEAST_GUESTS, Ordering::Relaxed);
+        self.is_in_use.fetch_or(guests > 0, Ordering::Relaxed);
+    }
+
+    /// Whether the link has ever had a guest. Most that could never do, and need not keep a stock.
+    pub fn is_in_use(&self) -> bool {
+        self.is_in_use.load(Ordering::Relaxed)
     }
 
     /// Whether to offer it to more guests. Those that have been offered it are served in any case.

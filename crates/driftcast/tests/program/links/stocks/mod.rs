@@ -4,12 +4,15 @@ mod world;
 
 use std::collections::BTreeSet;
 
+use driftcast::link::gateway::stock::{Stockroom, Storekeeper};
+use driftcast_core::MIN_MTU;
 use driftcast_core::node::Config;
 use driftcast_core::payload::PayloadSpec;
 use driftcast_core::wire::draw::{Ask, Draw, Run};
 use driftcast_store::{FakeDisk, Paths, Store};
 
 use self::world::{Driver, World};
+use crate::checks::gateway::{WIRE, guest};
 use crate::checks::support::station::{Station, device_config};
 use crate::checks::support::{START, class, noise};
 
@@ -168,4 +171,32 @@ fn guests_that_ask_without_end_take_no_more_than_their_share() {
     let (hogs_bytes, all_bytes) = (billed(&world.trucks[..3]), billed(&world.trucks));
     println!("{} finished, and the hogs had {hogs_bytes} of {all_bytes}", finished(&world));
     assert!(10 * hogs_bytes < all_bytes && finished(&world) >= 55);
+}
+
+#[test]
+fn any_frame_size_and_proof_that_a_guest_asks_for_are_answered_within_the_least_frame_or_its_own() {
+    let (mut world, _, spec) = World::new(1, FAST_BPS, 300_000, 1);
+    let (office, at) = (&mut world.gateways[0].office, guest(1));
+    office.admit(at);
+    for (mtu, top) in (0..260).chain([1_399, u16::MAX]).flat_map(|mtu| [0, 1, 9, 255].map(|top| (mtu, top))) {
+        let (runs, mut frame) = (vec![Run { first: 5, more: 20, top }], Vec::new());
+        Draw::Ask(Ask { tag: spec.id.tag(), is_urgent: false, mtu, left_kb: 300, runs }).write(&mut frame);
+        office.take(at, &frame);
+        office.pass(100_000);
+        let longest = office.sent.drain(..).map(|(_, frame)| frame.len()).max().unwrap();
+        assert!(longest <= usize::from(mtu).clamp(MIN_MTU, WIRE.mtu), "{longest} bytes for {mtu} and {top}");
+    }
+}
+
+#[test]
+fn two_links_of_one_node_each_get_the_subtrees_that_they_have_ordered() {
+    let (mut world, _, spec) = World::new(1, FAST_BPS, 300_000, 1);
+    let station = &mut world.gateways[0].office.station;
+    let mut links = [(); 2].map(|()| (Storekeeper::default(), Stockroom::default()));
+    links.iter().for_each(|(_, room)| room.order(spec.id.tag(), 0));
+    for _turn in 0..2 {
+        links.iter_mut().for_each(|(keeper, room)| keeper.keep(&mut station.node, station.now, room));
+        station.run_jobs();
+    }
+    assert!(links.iter().all(|(_, room)| room.wares()[&spec.id.tag()].shelves.contains_key(&0)));
 }
