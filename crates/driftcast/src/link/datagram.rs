@@ -4,6 +4,7 @@
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use driftcast_core::MIN_MTU;
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
@@ -103,6 +104,8 @@ fn local_address(socket: &Socket) -> io::Result<SocketAddr> {
 pub struct DatagramSocket {
     socket: Socket,
     state: UdpSocketState,
+    /// The most frames that the kernel takes at once. The library's own count falls to 1 for good if one peer's path is narrow.
+    segments: AtomicUsize,
     pub local: SocketAddr,
 }
 
@@ -117,7 +120,7 @@ impl DatagramSocket {
             sockopt::set_ipv6_mtu_discover(&socket, Ipv6PathMtuDiscovery::DO)?;
         }
         socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
-        Ok(Self { socket, state, local })
+        Ok(Self { socket, segments: state.max_gso_segments().into(), state, local })
     }
 
     /// So many sockets on this one's port, of which the first is this one. The kernel deals the senders out among them.
@@ -144,7 +147,7 @@ impl DatagramSocket {
 
     /// How many frames of this length [`Self::send_batch`] takes.
     pub fn batch_frames(&self, frame_bytes: usize) -> usize {
-        self.state.max_gso_segments().min(MAX_MTU / frame_bytes)
+        self.segments.load(Ordering::Relaxed).min(MAX_MTU / frame_bytes)
     }
 
     /// Sends frames of one length, laid end to end, with one pass through the kernel: segmentation offload.
@@ -157,7 +160,15 @@ impl DatagramSocket {
     ) -> io::Result<()> {
         let segment_size = Some(frame_bytes).filter(|&bytes| bytes < frames.len());
         let transmit = Transmit { destination: to, ecn: None, contents: frames, segment_size, src_ip: from };
-        self.state.try_send((&self.socket).into(), &transmit)
+        let sent = self.state.try_send((&self.socket).into(), &transmit);
+        match sent.as_ref().err().filter(|_| segment_size.is_some()).and_then(Errno::from_io_error) {
+            // The interface has no offload.
+            Some(Errno::IO) => self.segments.store(1, Ordering::Relaxed),
+            // Older kernels say this if the frames are too long for the path.
+            Some(Errno::INVAL) => {}
+            _ => return sent,
+        }
+        frames.chunks(frame_bytes).try_for_each(|frame| self.send(to, from, frame))
     }
 
     /// Takes one batch with one system call. An error is a stale ICMP report or an empty queue.
