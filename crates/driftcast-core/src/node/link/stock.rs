@@ -14,15 +14,17 @@ pub struct Stock {
     spec: PayloadSpec,
     geometry: Geometry,
     subtree: Arc<Subtree>,
-    /// The sibling of the subtree's root, and of each node above that.
-    path: Vec<Option<Node>>,
+    /// The subtree's root and each node above that, each with its sibling.
+    path: Vec<[Option<Node>; 2]>,
 }
 
 impl Nodes for Stock {
     #[inline]
     fn node(&self, height: u8, index: u32) -> Option<Node> {
         match height.checked_sub(SUBTREE_HEIGHT) {
-            Some(rise) if index == (self.index() >> rise) ^ 1 => *self.path.get(usize::from(rise))?,
+            Some(rise) if index / 2 == self.index() >> rise >> 1 => {
+                self.path.get(usize::from(rise))?[index as usize % 2]
+            }
             _ => self.subtree.node(height, index),
         }
     }
@@ -39,8 +41,8 @@ impl Stock {
     /// A stock whose proofs take their upper nodes from `tree`.
     pub fn proved_by(spec: PayloadSpec, subtree: Arc<Subtree>, tree: &impl Nodes) -> Self {
         let (geometry, index) = (spec.geometry(), subtree.index());
-        let sibling = |height| tree.node(height, (index >> (height - SUBTREE_HEIGHT)) ^ 1);
-        Self { spec, geometry, subtree, path: (SUBTREE_HEIGHT..geometry.depth()).map(sibling).collect() }
+        let pair = |height| [0, 1].map(|side| tree.node(height, index >> (height - SUBTREE_HEIGHT) & !1 | side));
+        Self { spec, geometry, subtree, path: (SUBTREE_HEIGHT..geometry.depth()).map(pair).collect() }
     }
 
     /// Its payload.

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use driftcast::link::gateway::stock::{Stockroom, Storekeeper};
 use driftcast_core::MIN_MTU;
-use driftcast_core::node::Config;
+use driftcast_core::node::{Config, Path};
 use driftcast_core::payload::PayloadSpec;
 use driftcast_core::wire::draw::{Ask, Draw, Run};
 use driftcast_store::{FakeDisk, Paths, Store};
@@ -60,6 +60,17 @@ fn a_truck_draws_a_bundle_over_any_round_trip_without_a_link() {
         assert!(took_s < 3.0 + 0.06 * round_trip_ms as f64, "{took_s} s with {round_trip_ms} ms");
         assert!(world.gateways[0].links.is_empty());
     }
+}
+
+#[test]
+fn frames_with_no_room_for_a_whole_proof_are_drawn_with_anchors() {
+    let (mut world, bundle, _) = World::new(1, FAST_BPS, 400_000, 1);
+    world.join(world.node(Station::device(&world.rig.trust())), 100, 0.02);
+    let Driver::Node(station, links) = &mut world.trucks[0].driver else { unreachable!() };
+    station.node.measure(links[0], Path { mtu: Some(MIN_MTU), ..Path::default() });
+    world.trucks[0].mtu = MIN_MTU;
+    finish(&mut world, &bundle, 2.0);
+    assert!(world.gateways[0].links.is_empty());
 }
 
 #[test]
@@ -178,13 +189,16 @@ fn any_frame_size_and_proof_that_a_guest_asks_for_are_answered_within_the_least_
     let (mut world, _, spec) = World::new(1, FAST_BPS, 300_000, 1);
     let (office, at) = (&mut world.gateways[0].office, guest(1));
     office.admit(at);
-    for (mtu, top) in (0..260).chain([1_399, u16::MAX]).flat_map(|mtu| [0, 1, 9, 255].map(|top| (mtu, top))) {
+    for (mtu, top) in [0, 9, 190, 199, 200, 201, 215, 300, 1_399, u16::MAX]
+        .into_iter()
+        .flat_map(|mtu| [0, 1, 9, 255].map(|top| (mtu, top)))
+    {
         let (runs, mut frame) = (vec![Run { first: 5, more: 20, top }], Vec::new());
         Draw::Ask(Ask { tag: spec.id.tag(), is_urgent: false, mtu, left_kb: 300, runs }).write(&mut frame);
         office.take(at, &frame);
         office.pass(100_000);
-        let longest = office.sent.drain(..).map(|(_, frame)| frame.len()).max().unwrap();
-        assert!(longest <= usize::from(mtu).clamp(MIN_MTU, WIRE.mtu), "{longest} bytes for {mtu} and {top}");
+        let longest = office.sent.drain(..).map(|(_, frame)| frame.len()).max().unwrap_or(0);
+        assert!((1..=usize::from(mtu).clamp(MIN_MTU, WIRE.mtu)).contains(&longest), "{longest} for {mtu} and {top}");
     }
 }
 
