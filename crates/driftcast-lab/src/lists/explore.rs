@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
+use driftcast_core::lists::Answer;
 use driftcast_core::node::Config;
 use driftcast_core::{ClassName, Version};
 use driftcast_issuer::lists::{Id, Pace, Round};
@@ -38,6 +39,7 @@ struct Auditor {
     name: ClassName,
     oracle: Oracle,
     dice: Dice,
+    alter: fn(&mut Answer),
     /// A few ids of each change.
     recent: Vec<Id>,
     /// The highest versions that each station has answered from.
@@ -56,7 +58,9 @@ impl Auditor {
         for _ in 0..QUESTIONS {
             let max_age_s = self.dice.bool().then(|| self.dice.log_uniform(1.0..=1e6));
             for id in self.dice.choice(&self.recent).cloned().into_iter().chain([id(self.dice.u32(..POOL))]) {
-                let checked = self.oracle.check(&id, max_age_s, &reader.answer(&id, 0.0, max_age_s), &standing);
+                let mut answer = reader.answer(&id, 0.0, max_age_s);
+                (self.alter)(&mut answer);
+                let checked = self.oracle.check(&id, max_age_s, &answer, &standing);
                 checked.with_context(|| format!("device {number}, with {:?}", standing.active))?;
             }
         }
@@ -72,6 +76,11 @@ struct Story {
 
 /// Runs the story that `seed` stands for. It fails at a wrong answer, or if the devices do not end with the whole list.
 pub fn explore(seed: u64) -> Result<()> {
+    explore_altered(seed, |_| {})
+}
+
+/// As [`explore`], with each answer changed before it is checked. That shows which mistakes the checker would notice.
+pub fn explore_altered(seed: u64, alter: fn(&mut Answer)) -> Result<()> {
     let mut dice = Dice(Rng::with_seed(seed));
     let (first, mut oracle) = (Vec::from_iter((0..dice.u32(..POOL)).map(id)), Oracle::default());
     oracle.note_change(Pace::Routine, true, &first);
@@ -83,7 +92,7 @@ pub fn explore(seed: u64) -> Result<()> {
     }
     world.start_beam();
     let (name, recent, highest) = (world.name.clone(), Vec::new(), Default::default());
-    let auditor = Auditor { name, oracle, dice: Dice(dice.fork()), recent, highest };
+    let auditor = Auditor { name, oracle, dice: Dice(dice.fork()), alter, recent, highest };
     let mut story = Story { world, auditor, dice };
     (0..STEPS).try_for_each(|step| story.step().with_context(|| format!("step {step}")))?;
     story.end().context("at the end")

@@ -11,7 +11,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 
 pub use self::days::{Days, Figures};
-pub use self::explore::explore;
+pub use self::explore::{explore, explore_altered};
 use crate::seeds::{self, Seeds};
 
 /// Try lists in virtual time, and check what devices answer.

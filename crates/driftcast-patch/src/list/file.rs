@@ -15,10 +15,11 @@ use super::run::{Cursor, Head, MAX_KEY_BYTES};
 use super::{ListError, take};
 
 const MAGIC: &[u8] = b"driftcast list\n";
-/// A page of random ids of 128 bits is then read and hashed in about a microsecond.
-const PAGE_KEYS: u32 = 64;
+/// A page has about this many bytes, which are read and hashed in a microsecond, and a number of keys within these limits.
+const PAGE_BYTES: u32 = 800;
+const PAGE_KEYS: [u32; 2] = [16, 200];
 /// No page, header or head of a run is longer.
-const MAX_PAGE_BYTES: usize = PAGE_KEYS as usize * MAX_KEY_BYTES;
+const MAX_PAGE_BYTES: usize = PAGE_KEYS[1] as usize * MAX_KEY_BYTES;
 const WINDOW_BYTES: u64 = 128 * 1024;
 /// The memory that a file's changes may take on a device. An issuer folds long before that.
 pub(super) const MAX_CHANGES_BYTES: usize = 64 << 20;
@@ -40,7 +41,7 @@ impl Header {
     }
 }
 
-/// A list's base or its urgent file. It holds about half a byte for each sorted id in memory, and all the later changes.
+/// A list's base or its urgent file. It holds about a twentieth of its sorted part in memory, and all the later changes.
 #[derive(Clone)]
 pub struct ListFile {
     blob: Blob,
@@ -58,7 +59,7 @@ struct Sorted {
     heads: Vec<Head>,
 }
 
-/// Up to [`PAGE_KEYS`] keys of one run.
+/// Some neighbouring keys of one run.
 struct Page {
     /// Where its keys after the first start.
     offset: u32,
@@ -205,9 +206,10 @@ impl Sorted {
         let end = first_slot.checked_add(head.count).filter(|_| is_in_order).ok_or(ListError::Damaged)?;
         let (mut cursor, run) = (Cursor::start(head)?, self.heads.len() as u8);
         self.heads.push(head);
-        for first_slot in (first_slot..end).step_by(PAGE_KEYS as usize) {
+        let page_keys = (PAGE_BYTES / cursor.suffix_bytes() as u32).clamp(PAGE_KEYS[0], PAGE_KEYS[1]);
+        for first_slot in (first_slot..end).step_by(page_keys as usize) {
             scan.next(|bytes| cursor.advance(bytes).map(|key| self.first_keys.push(key)))?;
-            let (offset, left_in_group, count) = (scan.offset, cursor.left_in_group, PAGE_KEYS.min(end - first_slot));
+            let (offset, left_in_group, count) = (scan.offset, cursor.left_in_group, page_keys.min(end - first_slot));
             let ((), bytes) = scan.next(|bytes| (1..count).try_for_each(|_| cursor.advance(bytes).map(drop)))?;
             let (len, hash) = (bytes.len() as u16, hash::cut(&[&bytes]));
             self.pages.push(Page { offset, len, run, left_in_group, first_slot, hash });

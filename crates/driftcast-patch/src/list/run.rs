@@ -51,6 +51,11 @@ impl Cursor {
         Self { key, left_in_group, split: head.split.into() }
     }
 
+    /// The least that each key takes, which is a byte or more.
+    pub fn suffix_bytes(&self) -> usize {
+        self.key.value().len() - self.split
+    }
+
     /// Moves on to the key at the front of `bytes`.
     #[inline]
     pub fn advance(&mut self, bytes: &mut &[u8]) -> Result<&Key, ListError> {

@@ -66,8 +66,8 @@ fn fold_between(old: &Bytes, new: &Bytes) -> Option<Vec<u8>> {
 pub fn memory_to_apply(patches: &[&[u8]], len: u64) -> u64 {
     let mut bytes = 3 * patches.iter().map(|patch| patch.len() as u64).sum::<u64>() + len.min(STEP_BYTES);
     if let Some(last_fold) = patches.iter().rposition(|patch| patch.first() == Some(&FORM_FOLD)) {
-        // A fold also holds the old version's pages and changes, and a step of the result as it is written.
-        bytes += len / 8 + (FOLD_MEMORY_BYTES as u64).min(16 * len) + len.min(STEP_BYTES);
+        // A fold also holds the old version's pages and changes.
+        bytes += len / 16 + (FOLD_MEMORY_BYTES as u64).min(16 * len);
         for records in patches[..=last_fold].iter().filter_map(|patch| patch.get(1..)) {
             let count = |change: changes::Change<'_>| {
                 bytes += change.memory_bytes() as u64;

@@ -107,6 +107,15 @@ fn a_batch_costs_little_more_than_its_random_bits() {
 }
 
 #[test]
+fn the_smallest_device_can_fold_a_mass_revocation_into_the_largest_list() {
+    let mut editor = Editor::open(create([], START_S)).unwrap();
+    let old = editor.files().base.clone();
+    let cards = Vec::from_iter((0..200_000u64).map(|number| id(&format!("{:016}", number * 49_999_999_999))));
+    let step = diff(&old, &editor.routine(&cards, &[], START_S).base.unwrap());
+    assert!(memory_to_apply(&[&step], driftcast_base::MAX_BUNDLE_BYTES) <= driftcast_base::memory::SAFE_JOB_BYTES);
+}
+
+#[test]
 fn a_page_that_changes_after_opening_is_not_believed() {
     struct Shared(std::sync::Arc<std::sync::Mutex<Vec<u8>>>);
     impl driftcast_base::ReadAt for Shared {
