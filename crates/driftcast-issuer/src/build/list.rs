@@ -6,7 +6,7 @@
 
 use driftcast_format::statement::{MAX_GAPS, MAX_SEGMENTS};
 
-use super::layout::{Layout, Step, Whole, bytes};
+use super::layout::{Layout, SMALL_CHECKPOINT_BYTES, Step, Whole, bytes};
 
 /// The longest stream, unless it is one step. It fills one page of a device's disk, and has the smallest tree.
 const STREAM_MAX_BYTES: u64 = 4096;
@@ -16,8 +16,10 @@ const GROWTH: u64 = 8;
 /// Segments are joined up to one part in this many of the checkpoint, and in any case up to [`JOINED_MIN_BYTES`].
 const JOINED_SHARE: u64 = 4;
 const JOINED_MIN_BYTES: u64 = 64 * 1024;
-/// The steps before the checkpoint are kept until they reach one part in this many of it.
-const HISTORY_SHARE: u64 = 2;
+/// The steps before the checkpoint are kept up to this many eighths of it.
+const HISTORY_EIGHTHS: u64 = 6;
+/// The same for a small checkpoint, as an urgent file has. A beam must send both within ten minutes, so it keeps less.
+const SMALL_HISTORY_EIGHTHS: u64 = 1;
 
 /// The layout after one more step, which leads to a file whose checkpoint would be `whole`.
 pub(super) fn append(layout: &Layout, step_bytes: u64, only_appends: bool, whole: Whole) -> Layout {
@@ -64,11 +66,17 @@ fn join(layout: &mut Layout) {
     }
 }
 
+fn history_limit(layout: &Layout) -> u64 {
+    let whole_bytes = layout.checkpoint.compressed_bytes;
+    whole_bytes / 8 * if whole_bytes <= SMALL_CHECKPOINT_BYTES { SMALL_HISTORY_EIGHTHS } else { HISTORY_EIGHTHS }
+}
+
 /// Drops the segments whose devices are better off with the checkpoint, or for which a statement has no room.
 fn forget(layout: &mut Layout) {
     while let Some(first_end) = layout.segments.first().map(|first| end(first)) {
-        let later = layout.steps().filter(|step| first_end < step.end && step.end <= layout.checkpoint_position);
-        let is_dear = bytes(later) > layout.checkpoint.compressed_bytes / HISTORY_SHARE;
+        let history_bytes = bytes(layout.steps().filter(|step| step.end <= layout.checkpoint_position));
+        // The newest step stays, or a device that was up to date could not patch.
+        let is_dear = history_bytes > history_limit(layout) && layout.segments.len() > 1;
         if first_end > layout.checkpoint_position || (fits_statement(layout) && !is_dear) {
             return;
         }

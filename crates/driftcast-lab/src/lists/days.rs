@@ -40,6 +40,9 @@ pub struct Days {
     /// A mass revocation of this many ids comes as the beam is switched on.
     #[arg(long, default_value_t = 0)]
     pub mass: usize,
+    /// Sign only once an hour until the beam is switched on. It is ten times quicker, and only the beam's figures are of use.
+    #[arg(long)]
+    pub hourly: bool,
     /// Draws the ids, their times and the losses.
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
@@ -133,11 +136,15 @@ impl Run<'_> {
     fn second(&mut self, second: u64, connected: usize) -> Result<()> {
         // Most changes come by day: the rate swings between a fifth of the mean and nine fifths.
         let busy = 1.0 - 0.8 * (std::f64::consts::TAU * (second + DAY_S / 2) as f64 / DAY_S as f64).cos();
-        let mut news = Vec::new();
+        let (mut news, is_hourly) = (Vec::new(), self.days.hourly && second + BEAM_S < self.days.days * DAY_S);
+        let batch_s = if is_hourly { 3600 } else { BATCH_S };
         if self.dice.f64() < busy * self.days.urgent as f64 / DAY_S as f64 {
             news.push(new_id(&mut self.dice));
             self.urgent.extend(news.clone());
             self.change(Pace::Urgent, true, news.clone())?;
+        }
+        let is_batch_due = second % batch_s == batch_s - 1;
+        if (is_hourly && is_batch_due) || (!is_hourly && !news.is_empty()) {
             self.sign(Round::Urgent)?;
         }
         if second + BEAM_S == self.days.days * DAY_S && !self.trucks.is_empty() {
@@ -145,8 +152,8 @@ impl Run<'_> {
             let mass = (0..self.days.mass).map(|_| new_id(&mut self.dice)).collect();
             self.change(Pace::Bulk, true, mass)?;
         }
-        if second % BATCH_S == BATCH_S - 1 {
-            let share = busy * BATCH_S as f64 / DAY_S as f64;
+        if is_batch_due {
+            let share = busy * batch_s as f64 / DAY_S as f64;
             let mut count = |a_day: u64| (share * a_day as f64 * self.dice.uniform(0.5..=1.5)).round() as usize;
             let (added, removed) =
                 (count(self.days.changes * 9 / 10 - self.days.urgent), count(self.days.changes / 10));
@@ -157,8 +164,12 @@ impl Run<'_> {
             self.change(Pace::Routine, false, removed)?;
             self.sign(Round::Routine)?;
         }
+        if is_hourly && !is_batch_due {
+            self.world.at_us += SECOND_US;
+            return Ok(());
+        }
         self.world.pass(SECOND_US, &mut |_, _, _| Ok(()))?;
-        for id in news {
+        for id in news.into_iter().filter(|_| !is_hourly) {
             let reader = self.world.stations[connected].reader(&self.world.name, self.world.at_us);
             ensure!(reader.is_some_and(|it| it.answer(&id, 0.0, None).verdict == Verdict::Listed), "{id} is late");
         }

@@ -40,7 +40,10 @@ pub fn rungs(release: &Release, typical: Group, view: View<'_>, listeners: Liste
     let (typical_bytes, log_bytes) = (typical_bytes(release), release.log_len());
     let own = |group: Group| Group { rank: if typical.has_claim() { Rank::Own } else { group.rank }, ..group };
     let fewer = Group { is_typical: false, ..typical };
-    let behind = Group { rank: typical.rank.max(Rank::Distant), is_pressing: typical.is_pressing, ..BACKLOG };
+    // All of a list's urgent file is revocations, and it is kept short so that a listener who is a week behind can have it.
+    let is_urgent_file = release.is_list && release.class.list_of().is_some();
+    let far = if is_urgent_file { Rank::OnTheWay } else { Rank::Distant };
+    let behind = Group { rank: typical.rank.max(far), is_pressing: typical.is_pressing, ..BACKLOG };
     let recent = Group { least_wait_s: BACKLOG.least_wait_s, ..fewer };
     // Most devices have a bundle that is only made urgent, and the others may lack any of it.
     let is_made_urgent = typical.has_claim() && checkpoints::makes_old_bundle_urgent(release);
