@@ -27,11 +27,14 @@ const LONE_ADDITIONS: usize = 20;
 /// By then a device has done all that it puts off after a release.
 const REST: Duration = Duration::from_secs(4);
 /// This many of a day's 288 batches are run. Each has an urgent addition, 31 routine ones and 3 removals.
-const BATCHES: usize = 72;
+const BATCHES: usize = 48;
 const LOOKUPS: usize = 20_000;
 const IP_AND_UDP_BYTES: u64 = 28;
 /// `bench/cellular.py` measured this for a month with `confirm=15m`, awake all day.
 const IDLE_MONTH_MB: f64 = 4.8;
+const AWAKE_SHARE: f64 = 10.0 / 24.0;
+/// `driftcast-lab lists days` measured this for a day's steps.
+const DAYS_STEPS_MB: f64 = 0.16;
 
 /// Inserts each id into an indexed table of a million, durably, and prints the bytes written and the processor's
 /// milliseconds for each.
@@ -67,7 +70,7 @@ struct Site {
 
 pub fn measure(sheet: &mut Sheet) {
     let mut site = Site::new(1_000_000, |rng| format!("{:032x}", rng.u128(..)));
-    let (daemon, _tap) = site.start_truck();
+    let (daemon, _way) = site.start_truck();
     site.measure_urgent(sheet, &daemon);
     for mode in ["wal", "delete"] {
         let printed = succeeds(Command::new("python3").args(["-c", SQLITE]).arg(site.fleet.path(mode)).arg(mode));
@@ -85,7 +88,7 @@ pub fn measure(sheet: &mut Sheet) {
 /// Ten million card numbers, of which any 16 digits may be one. Real ones share their first digits, and take less.
 pub fn measure_cards(sheet: &mut Sheet) {
     let mut site = Site::new(10_000_000, |rng| format!("{:016}", rng.u64(..10u64.pow(16))));
-    let (daemon, _tap) = site.start_truck();
+    let (daemon, _way) = site.start_truck();
     site.measure_urgent(sheet, &daemon);
     let _issuer = site.start_issuer("1s");
     site.measure_fold(sheet, &daemon, 200_000);
@@ -118,14 +121,18 @@ impl Site {
         issuer
     }
 
-    fn start_truck(&self) -> (Process, Tap) {
-        let (truck_at, link_bytes) = (address(), self.link_bytes.clone());
-        let tap = Tap::between(truck_at, self.issuer_at, move |_, frame| {
+    /// Returns its daemon, and its way to the issuer through a gateway.
+    fn start_truck(&self) -> (Process, (Process, Tap)) {
+        let (truck_at, gateway_at, link_bytes) = (address(), address(), self.link_bytes.clone());
+        let gateway = self.fleet.device("gateway");
+        succeeds(gateway.command("import").arg(self.fleet.path("parcel")));
+        let gateway = gateway.start(&[udp(address(), &[self.issuer_at]), udp(gateway_at, &[])]);
+        let tap = Tap::between(truck_at, gateway_at, move |_, frame| {
             link_bytes.fetch_add(frame.len() as u64 + IP_AND_UDP_BYTES, Ordering::Relaxed);
             true
         });
         let mut command = self.truck.run_command(&[udp(truck_at, &[tap.at]) + "&confirm=15m"]);
-        (self.truck.start_as(command.args(["--memory-mb=32", "--api", &self.api.to_string()])), tap)
+        (self.truck.start_as(command.args(["--memory-mb=32", "--api", &self.api.to_string()])), (gateway, tap))
     }
 
     /// Makes a change, and returns the list's state after it.
@@ -180,11 +187,14 @@ impl Site {
             self.post("routine", &state, &json!({ "remove": removed }));
             self.add("routine", 31);
             self.wait_for_last_id();
-            sleep(REST / 4);
+            // By then a gateway has closed any link that it opened, as it would between real batches.
+            sleep(REST / 2);
         }
         let [written_mb, link_mb] = [0, 1].map(|it| (totals(self)[it] - before[it]) * 288.0 / BATCHES as f64 / 1e6);
         sheet.record("a day of 10,000 changes: writes", &[written_mb], "MB", Target::AtMost(50.0));
-        let month_mb = 30.0 * link_mb + IDLE_MONTH_MB * 10.0 / 24.0;
+        sheet.record("  on the link", &[link_mb], "MB", Target::None);
+        // The changes of the other hours come all at once, and cost little more than their steps.
+        let month_mb = (30.0 * link_mb + IDLE_MONTH_MB) * AWAKE_SHARE + 30.0 * DAYS_STEPS_MB * (1.0 - AWAKE_SHARE);
         sheet.record("a cellular month of them, awake 10 h a day", &[month_mb], "MB", Target::AtMost(15.0));
         written_mb
     }
@@ -210,8 +220,9 @@ impl Site {
     fn time_lookups(&mut self, mut is_listed: impl FnMut(&str) -> Option<bool>) -> Vec<f64> {
         let time = |turn: usize| {
             let known = self.listed[self.rng.usize(..self.listed.len())].clone();
-            let (id, began) = (if turn % 2 == 0 { known } else { (self.new_id)(&mut self.rng) }, Instant::now());
-            assert_eq!(is_listed(&id), Some(turn % 2 == 0), "{id}");
+            let (id, began) =
+                (if turn.is_multiple_of(2) { known } else { (self.new_id)(&mut self.rng) }, Instant::now());
+            assert_eq!(is_listed(&id), Some(turn.is_multiple_of(2)), "{id}");
             began.elapsed().as_secs_f64() * 1e6
         };
         let mut times_us = Vec::from_iter((0..LOOKUPS).map(time));

@@ -1,6 +1,7 @@
 //! What the real binaries cost: `cargo bench -p driftcast --bench binaries [-- PART...]`.
 //!
-//! The parts are `transfer`, `footprint`, `small`, `junk`, `publish`, `changes`, `week`, `gateway`, `bulk`, `sharing`,
+//! The parts are `transfer`, `footprint`, `small`, `junk`, `publish`, `changes`, `week`, `lists`, `cards`,
+//! `gateway`, `bulk`, `sharing`,
 //! `paths`, `million`, `day` and `drawing`. Every bundle that arrives is compared with the one that was published.
 //! The exit code is 1 if a target is missed.
 
@@ -10,6 +11,7 @@ mod drawing;
 mod footprint;
 mod junk;
 mod links;
+mod lists;
 mod million;
 mod publish;
 #[path = "../../tests/program/links/rigs/mod.rs"]
@@ -105,6 +107,8 @@ fn main() -> ExitCode {
         ("publish", publish::measure),
         ("changes", changes::measure),
         ("week", week::measure),
+        ("lists", lists::measure),
+        ("cards", lists::measure_cards),
         ("bulk", bulk::measure),
         ("gateway", links::measure_gateway),
         ("sharing", links::measure_sharing),

@@ -88,6 +88,11 @@ fn wrappers_round_trip_and_damaged_recipes_stay_within_their_limit() {
 }
 
 #[test]
+fn no_file_or_step_of_a_list_panics_and_both_ways_of_applying_agree() {
+    holds("lists", checks::lists);
+}
+
+#[test]
 fn a_device_recovers_from_any_damage_to_its_files() {
     holds("device_files", checks::device_files);
 }
