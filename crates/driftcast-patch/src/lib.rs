@@ -105,6 +105,11 @@ pub fn is_wrapped(patch: &[u8]) -> bool {
     patch.first() == Some(&FORM_WRAPPED)
 }
 
+/// Whether `patch` was made by [`diff_lines`].
+pub fn is_of_lines(patch: &[u8]) -> bool {
+    patch.first() == Some(&FORM_LINES)
+}
+
 /// Applies a patch to `old`, producing at most `max_len` bytes.
 pub fn apply(old: &[u8], patch: &[u8], max_len: usize) -> Result<Vec<u8>, PatchError> {
     match patch {

@@ -27,6 +27,7 @@ const RECENT_BYTES: u32 = 18;
 const GAPS: u32 = 19;
 const IS_CARRIED: u32 = 20;
 const IS_LIST: u32 = 21;
+const PATCHES_LINES: u32 = 23;
 
 /// The payloads from which a release's bundle can be rebuilt.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +52,9 @@ pub struct Delivery {
     /// Whether the bundle is one of a list's two files. It then grows in place on a device, by steps that only append.
     #[serde(skip)]
     pub is_list: bool,
+    /// Whether some step patches a file by its lines. 0.2.0 cannot apply that, and this makes it ask for an upgrade.
+    #[serde(skip)]
+    pub patches_lines: bool,
 }
 
 /// Some recent version, whole and compressed.
@@ -74,8 +78,19 @@ pub struct Gap {
 impl Delivery {
     /// A delivery with no gaps, whose segments hold only steps.
     pub fn new(checkpoint: Checkpoint, log_start: u64, segments: Vec<PayloadSpec>) -> Self {
-        let (opens_with_checkpoint, gaps, tail, recent_bytes, is_carried, is_list) = Default::default();
-        Self { checkpoint, log_start, segments, opens_with_checkpoint, gaps, tail, recent_bytes, is_carried, is_list }
+        let (opens_with_checkpoint, gaps, tail, recent_bytes, is_carried, is_list, patches_lines) = Default::default();
+        Self {
+            checkpoint,
+            log_start,
+            segments,
+            opens_with_checkpoint,
+            gaps,
+            tail,
+            recent_bytes,
+            is_carried,
+            is_list,
+            patches_lines,
+        }
     }
 
     /// Where the log ends, which is where the next step will go. It never falls from one release to the next.
@@ -185,6 +200,7 @@ impl Delivery {
         fields.put(GAPS, Some(&self.gaps).filter(|gaps| !gaps.is_empty()));
         fields.put(IS_CARRIED, self.is_carried.then_some(()));
         fields.put(IS_LIST, self.is_list.then_some(()));
+        fields.put(PATCHES_LINES, self.patches_lines.then_some(()));
     }
 
     /// Reads the rest of a body, and returns the fields that are not the delivery's.
@@ -198,6 +214,7 @@ impl Delivery {
             recent_bytes: fields.take(RECENT_BYTES)?,
             is_carried: fields.take::<()>(IS_CARRIED)?.is_some(),
             is_list: fields.take::<()>(IS_LIST)?.is_some(),
+            patches_lines: fields.take::<()>(PATCHES_LINES)?.is_some(),
             ..Self::new(checkpoint, log_start, segments)
         };
         Ok((delivery, fields))

@@ -184,6 +184,10 @@ impl Material {
         let delivery = Delivery {
             opens_with_checkpoint,
             is_list: self.is_list,
+            patches_lines: layout
+                .steps()
+                .flat_map(|step| log::patches(&self.steps[&step.start]).flatten())
+                .any(patch::is_of_lines),
             gaps: layout.gaps(),
             ..Delivery::new(checkpoint, layout.log_start, segments)
         };

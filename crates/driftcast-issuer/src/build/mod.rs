@@ -30,6 +30,8 @@ const CHEAP_BYTES: u64 = 700;
 const NEAR_CHECKPOINTS: usize = 2;
 /// A step up to this size goes inside the release's statement.
 const TAIL_MAX_BYTES: u64 = 128;
+/// What [`Delivery::patches_lines`] adds to a statement.
+const MARK_BYTES: usize = 2;
 /// A typical device lacks the steps of this long before a release, or else one step of the usual size.
 const RECENT_MS: i64 = 1_800_000;
 const USUAL_STEPS: usize = 4;
@@ -98,7 +100,7 @@ impl Start {
         let of_file = || {
             let lines = (oldest_program >= Program::V0_3).then(|| patch::diff_lines(&old, bundle)).flatten();
             let general = patch::diff(&old, bundle);
-            lines.filter(|lines| lines.len() < general.len()).unwrap_or(general)
+            lines.filter(|lines| lines.len() + MARK_BYTES < general.len()).unwrap_or(general)
         };
         let diff = || if material.is_list { patch::list::diff(&old, bundle) } else { of_file() };
         let step = if old == bundle { Bytes::new() } else { log::encode_step(&diff()).into() };
@@ -246,6 +248,10 @@ impl<'a> Site<'a> {
     }
 
     fn start(&self, release: &Release, bundle: &Bytes) -> Option<Start> {
+        // If the root has since named an older program, the log restarts without the steps that this cannot apply.
+        if release.patches_lines && self.oldest_program < Program::V0_3 {
+            return None;
+        }
         // No release says how long its checkpoint's version is, but those that share it were made from that version.
         let sharing = with_staged(self.recent).filter(|other| other.checkpoint == release.checkpoint);
         let mut material = Material::of(release, sharing.map(|other| other.len).max()?, self.shelf)?;
