@@ -25,7 +25,7 @@ import time
 import traceback
 import urllib.parse
 
-ALL = 'kill,term,pause,cut,power,restore,floor,lose,outage,flaky,brestore,rotate,revoke,damage,nodata,full'
+ALL = 'kill,term,pause,cut,power,restore,backup,floor,lose,outage,flaky,brestore,rotate,revoke,damage,nodata,full'
 ap = argparse.ArgumentParser()
 ap.add_argument('program'), ap.add_argument('record'), ap.add_argument('--bucket', action='store_true')
 ap.add_argument('--seed', type=int, default=1), ap.add_argument('--load', type=float, default=60), ap.add_argument('--faults', default=ALL)
@@ -254,6 +254,15 @@ def suffer(kind, m, r):
             dismiss_the_gone(m)
         elif m.kind == 'issuer' and kind == 'floor':  # it cannot tell that its directory is whole, and its status asks for this
             linger(5), m.must('list', 'resume', m.data, 'cards')
+    elif kind == 'backup':  # the only machine forgets some seconds, and may not hear the fleet at first
+        with m.off():
+            [copy(m.data + folder, f'{m.name}.backup{folder}') for folder in ('', '.floor')]
+        linger(8)
+        with m.off():
+            [copy(f'{m.name}.backup{folder}', m.data + folder) for folder in ('', '.floor')]
+            sh(f'nft add element inet f off {{ {m.port} }}')
+        linger(r.choice([0, 5])), sh(f'nft delete element inet f off {{ {m.port} }}'), linger(8)
+        m.must('list', 'resume', m.data, 'cards', '-', text=''.join(one.cli('list', 'export', one.data, 'cards')[1] for one in DEVICES))
     elif kind == 'damage':
         with contextlib.suppress(OSError, IndexError), open(r.choice(glob.glob(f'{m.data}/active/*')), 'r+b') as file:
             at = r.randrange(len(body := file.read()))
@@ -311,7 +320,7 @@ rec('run', arguments=vars(A), first=untouched, batch_s=BATCH_S)
 readers = [thread(reader, m, random.Random(R.random())) for m in DEVICES]
 load = [thread(writer, random.Random(R.random())) for _ in range(A.writers)]
 load += [thread(nemesis, random.Random(R.random()), DEVICES, 'kill term pause cut cut power power restore floor nodata damage damage full'.split(), 3) for _ in range(2)]
-load += [thread(nemesis, random.Random(R.random()), ISSUERS, 'kill term pause cut power power restore floor rotate revoke full'.split() + 'outage outage outage flaky brestore lose'.split() * A.bucket, 3)]
+load += [thread(nemesis, random.Random(R.random()), ISSUERS, 'kill term pause cut power power restore floor rotate revoke full'.split() + 'outage outage outage flaky brestore lose'.split() * A.bucket + ['backup'] * (not A.bucket), 3)]
 time.sleep(A.load), loading.clear(), [one.join() for one in load], rec('quiet')
 
 

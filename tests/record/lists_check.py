@@ -31,9 +31,13 @@ def check(events):
     def suffered(kinds, since, by, machine=None):
         return any(f['kind_of'] in kinds and machine in (None, f['m']) and since < f['t1'] and f['t0'] < by for f in of['fault'])
 
-    def is_safe(e):
+    def is_promised(e):
         """Whether it was acknowledged, and not with the warning that only a machine which was then lost had it."""
         return e['fate'] == 'done' and not (e['got']['only_here'] and suffered(['lose'], e['t0'], e['t1'] + SIGNING_S, e['m']))
+
+    def is_safe(e):
+        """The only machine's backup lacks what came after it. Devices may have that, but nothing says that they do."""
+        return is_promised(e) and not suffered(['backup'], e['t0'], e['t1'])
 
     def standing(one, by):
         """The additions that were acknowledged, and that no removal begun before `by` can have seen."""
@@ -46,7 +50,8 @@ def check(events):
         return added['fate'] == 'done' and added['t1'] < state['s0'] and (is_here or is_shared or added is founding)
 
     def must_be_clear(one):
-        removals = [e for e in changes[one] if e['k'] == 'remove' and is_safe(e)]
+        # After a backup, the list gets back every id that a device still has.
+        removals = [e for e in changes[one] if e['k'] == 'remove' and is_safe(e) and not suffered(['backup'], e['t0'], float('inf'))]
         return all(any(has_surely_seen(r['state'], e) for r in removals) for e in changes[one] if e['k'] == 'add')
 
     def story(one):
@@ -91,7 +96,7 @@ def check(events):
 
     def must_keep(one, e):
         has_shown = shown.get((e['m'], one), e['t1']) < e['t0']
-        return has_shown and any(map(is_safe, changes[one])) and not any(c['k'] == 'remove' and c['t0'] < e['t1'] for c in changes[one])
+        return has_shown and any(map(is_promised, changes[one])) and not any(c['k'] == 'remove' and c['t0'] < e['t1'] for c in changes[one])
 
     for e in exports:
         more = set(e['more'])
