@@ -48,5 +48,28 @@ The second column also has the shorter studies of [streams.md](streams.md). Cell
 | `sat-staged` | 25.3; 227 | 25.3; 213 |
 | `sat-new`, `sat-new-small`, `sat-newcomers`, `fast-beam` | 160, 200, 176, 0.89 | the same |
 
-So it gains no speed, as a trial with one list had shown. The aim of halving the beam's constants was missed, and only six went. Most of the rest
+So it gains no speed, as a trial with one list had shown. The aim of halving the beam's constants was missed: 96 became 92. Most of them
 cut frames, or belong to the fountain and to shortcuts.
+
+## A regression that one seed hid
+
+The table has only seed 1 of `sat-feed`. Seeds 2 and 3 had gone from 87 and 83 s to 98 and 97, and later to over 110. That case undoes a mistaken version, and the whole bundle of 145 KB then took
+two thirds of the beam for an hour, for the sake of trucks that had begun with the mistake. The old limit on revocations of over ten minutes had prevented that by accident. Such a unit now slows a step that
+many lack only for the step's first ten minutes, which gave 81, 78 and 82.
+
+Cutting every long stream for four times the typical need, as only those with a checkpoint had been, then gave 60, 71 and 76. The median did not suffer.
+
+## `sat-late` stays at 16 s
+
+Its target was 10. The revocation shares one stream with a checkpoint of 100 KB, whose newcomers need three quarters of the beam. A cycle then takes 6 s, and a truck needs both its statement and its anchor.
+The slowest 1% lose one of them twice. Shorter cycles would cost the newcomers their ten minutes, and no shard can [ride](riders.md) on a stream that has the revocation in it.
+
+So I tried keeping checkpoints of over 64 KB out of the stream, where they could carry riders. These are seeds 1 to 3 of a trial that was not committed:
+
+| | C99 | Worst routine release |
+|---|---|---|
+| As it is | 15.2, 13.5, 16.2 | 73 |
+| The checkpoint apart | 18.2, 15.4, 15.1 | 197 |
+| That, and always a shortcut | 50, 51, 50 | 203 |
+
+Apart, one capsule holds all five routine steps too, and trucks wait for those. With a shortcut they leave without them, and lack them at the next revocation.

@@ -35,3 +35,29 @@ frames that wait for one capsule are lost when the next comes. The carriers' sha
 
 Symbol sizes are signed, and the largest leaves three bytes free beside a proof of two nodes. A proof of one node leaves fifteen, and costs no airtime, since the anchors grow by less than the
 proofs shrink. The rider's header has exactly fifteen. Its value must fit in the carrier's symbol, so shards are now cut no longer than the largest symbol, and a stream of long steps has symbols of that size.
+
+## What they gain
+
+`bench/beam_day.py`, whose C75 stands for the day's C99. These are means of the fresh seeds 9101 to 9108, with 150 trucks:
+
+| | C50 | C75 | C99 |
+|---|---|---|---|
+| Before | 3.35 | 3.91 | 6.82 |
+| [Units](beam-units.md), and steps of 365 bytes in place of 402 | 3.12 | 3.64 | 6.06 |
+| **And riders** | **2.81** | **3.27** | **5.80** |
+
+With `--junk junk` on four of those seeds, C75 went from 3.91 to 3.53. Riders gain little under junk, since no shard names one.
+
+After hour 11, on seeds 7001 and 7002, C75 went from 5.09 and 7.05 to 4.32 and 6.63 at first. A trace showed that most frames had no rider. The capsule's share had fallen just under what brought it in 30 s, and
+the other log's symbols were a few bytes shorter than a shard. With 40 s and the largest symbols it was 4.32 and 4.40. I tuned on those two seeds.
+
+## What junk costs
+
+By the `junk_cost` example, in a test build on a busy machine, a signature check took 40 µs. A false rider took 11 µs of a listener that wanted its carrier. It took 24 µs of one that had a carrier of 128 KB,
+which I had estimated at 10. That is too near a signature check, so such a listener now mints for only ten riders a second. Junk can use that ration up, and the listener then has only the plain shards, as it had before.
+
+## A shorter statement was not built
+
+A packed statement has 160 bytes. About 17 could be copied from an earlier release, and the 12 of the digest could be computed, though junk would then be solved whole before its stamp failed.
+Taking 14 bytes off the overhead of *every* frame gains more than that would, and it took C75 from 3.27 to 3.18. A third packed form is not worth less than a tenth of a second.
+The bundle's hash and the tree's root are another 44 bytes. To compute those, a truck would apply a patch that nothing had vouched for.

@@ -13,3 +13,33 @@ Trucks needed up to fifteen times the limit, which is the missed ids at the link
 
 A study is now at most 32 times as long as its step's literals, or 1 KB. History is kept by its bytes, up to 8,192 steps. Symbols are fitted only to steps that need them.
 Once the fleet's oldest program allows it, a sorted file is patched by its lines, with no study at all.
+
+## What each change gains
+
+Cells are C99, on seeds 101 and 102 where there are two. The changes after the scheduler's were measured only together.
+
+| | `sat-5min` | `sat-1min` | `sat-10s-small` | `pass-1min` | `pass-10s` |
+|---|---|---|---|---|---|
+| Before | 6.2, 5.2 | 25.9, 31.2 | 362 | 3.1 | 8.2 |
+| Short studies, history by bytes, and [units](beam-units.md) | 5.9, 5.1 | | | | |
+| And patches by lines, and large symbols | 4.8, 4.0 | 18.8, 17.3 | 59 | 1.1 | 1.1 |
+
+Earlier trials, on other seeds, had the first two changes by themselves. A study of 1 KB took `pass-10s` from 8.0 to 2.7, which is what a fleet with 0.2.0 can expect. History by bytes took `sat-10s-small` from 375 to 83.
+
+The last row flatters the radio a little, since the simulator charged nothing for going through a file's lines. A device did that once for each step. It now does so once for up to 256 steps that only add ids, and the simulator charges for it.
+
+## Two more faults
+
+- **A busy class's checkpoint was always taken for news.** The issuer keeps 16 releases. If none was half an hour old, it concluded that the log itself was younger than that. Once a beam ranked such a checkpoint with the
+  revocation after it, `sat-10s` with a list of 300 KB took 235 s. The issuer now judges the log's age by how fast those 16 releases have added to it.
+- **A release's statement went out only once in 10 s.** A listener that lost it could use none of that release's symbols. A new urgent statement is now repeated after one cycle.
+
+With 300 KB the case is still slower than with 1 MB. Its checkpoint of 145 KB really is new for the first half hour, and is small enough to [arrive with the revocation](beam-units.md#what-was-not-as-simple), so it has most of the beam then.
+The gate runs the case with 400 KB, which behaves as the full 1 MB does.
+
+## Shards that add up across releases were not built
+
+A truck that lacks 4 KB listens for 11 s, and with a release each minute it must sometimes start again. The plain lane's symbols do add up, so I tried that alone. On four seeds of `sat-1min` with 50 trucks it gave a C99 of 18.0
+against 17.4, and a median of 6.8 against 5.2. By arithmetic, shards that added up would give about 14.
+
+They would need the solver for bands of columns, with each release's statement as a further unknown, and every false shard would run it. A faster stream outgrows a capsule within minutes, and goes by the plain lane anyway.
