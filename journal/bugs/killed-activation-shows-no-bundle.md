@@ -1,11 +1,13 @@
-# After a kill in an activation, status showed no bundle
+# After a kill in an activation, status shows no bundle
 
-Script: `killed_activation_shows_no_bundle`. Test: `inspect_changes_nothing_and_reports_only_what_a_program_can_read`.
+Script: `killed_activation_shows_no_bundle`. This bug is open, and 0.2.0 has it too.
 
 - **Found by** the record of clients under faults.
-- **How it showed.** The daemon died after it had written the floor, and before it had renamed the bundle into `active/`. With no daemon, `device status` said `recovering`, gave no version,
-  and named as missing a revocation that both bundles include. The next start ended it.
-- **Cause.** Inspection compared `active/` only with the floor.
-- **Fix.** If the floor's bundle is staged and sound, inspection looks for the earlier release whose bytes are in `active/`, and reports that. The class is `fetching`.
-- **Not built:** counting the staged bundle as active, as recovery does. That was the first idea, and it passes the script. But programs still read the old file, so status would call a revocation in force that is not.
-- **A stricter test.** It used to accept `recovering` at some points of an activation, and now requires the version that a program reads at all of them.
+- **How it shows.** The daemon dies after it has written the floor, and before it has renamed the bundle into `active/`. With no daemon, `device status` says `recovering`, gives no version,
+  and names as missing a revocation that both bundles include. It is a false alarm, and the next start ends it.
+- **Cause, by reading.** Inspection compares only `active/` with the floor. Recovery also looks at the staged bundle, and finishes the rename.
+- **A fix that we took out again.** "Show the bundle that programs read after a killed activation" reported the earlier release, whose bytes are in `active/`. The checker then saw a version go backward.
+  A power cut between the rename and its sync leaves the same disk, after programs and status have seen the new bundle. `status_goes_back_after_a_kill_and_a_power_cut` shows that on ext4.
+  We first suspected the checker's claim, since status was telling the truth about the file. A second reader wrote that script instead.
+- **Not built:** counting the staged bundle as active, as recovery does. Programs still read the old file, so status would call a revocation in force that is not.
+- **To try.** Keep `recovering` and give no version, and only stop naming a revocation that both bundles include.

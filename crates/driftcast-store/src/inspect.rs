@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftcast_format::statement::{Release, Trust};
+use driftcast_format::statement::Trust;
 use driftcast_format::storage::Recovered;
 
 use crate::cache::read_cache;
@@ -21,8 +21,7 @@ const PAUSE: Duration = Duration::from_millis(20);
 /// A store as it stands.
 pub struct Inspection {
     /// What a node would start from. `active` lists only bundles that a program can read right
-    /// now: a class in the floor that is missing from it is recovering. After a kill in the middle of an activation, that
-    /// is the bundle before the floor's.
+    /// now: a class in the floor that is missing from it is recovering.
     pub state: Recovered,
     /// What counts against the cap.
     pub used_bytes: u64,
@@ -78,23 +77,7 @@ fn read(disk: &dyn Disk, paths: &Paths, is_running: bool, pause: &mut dyn FnMut(
         }
         let (cache, _) = read_cache(disk, paths, trust, &floor, &files, &Patience::default());
         let mut state = Recovered { active, ..cache };
-        for release in absent {
-            if staged(paths.staged(&release.class)) {
-                state.active.extend(still_shown(disk, paths, &state.releases, &release));
-            }
-            add_release(&mut state, release.general());
-        }
+        absent.into_iter().for_each(|release| add_release(&mut state, release.general()));
         return Ok(Inspection { state, used_bytes, disbelief });
     }
-}
-
-/// The release whose bundle programs go on reading, until the next start finishes the activation of `next`.
-fn still_shown(disk: &dyn Disk, paths: &Paths, cached: &[Release], next: &Release) -> Option<Release> {
-    if !holds(disk, &paths.staged(&next.class), next) {
-        return None;
-    }
-    let sha256 = disk.open(&paths.active(&next.class)).ok()?.sha256().ok()?;
-    let all = cached.iter().flat_map(|release| release.staged().into_iter().chain([release]));
-    let earlier = all.filter(|it| (&it.class, it.sha256, it.retires) == (&next.class, sha256, false));
-    earlier.filter(|it| it.version < next.version && next.follows(it)).max_by_key(|it| it.version).cloned()
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use driftcast_core::storage::{Key, Storage};
+use driftcast_core::storage::Storage;
 use driftcast_store::{Paths, RealDisk, Store, inspect, inspect_with};
 
 use crate::rig::*;
@@ -29,13 +29,10 @@ fn inspect_and_readers_see_whole_rising_versions_while_a_daemon_activates() {
 
 #[test]
 fn inspect_changes_nothing_and_reports_only_what_a_program_can_read() {
-    let mut half_done = 0;
+    let mut recovering = 0;
     for operations in 0..18 {
         let device = Device::holding(0, &[&bundle("list", 1)]);
-        let (store, recovered) = device.start();
-        // A node keeps the active release in the cache until the next one is active.
-        let first = &recovered.active[0];
-        store.write(&Key::of_release(first), first.statement().to_bytes().into()).unwrap();
+        let (store, _) = device.start();
         device.disk.stop_after(operations);
         let _ = store.activate(&bundle("list", 2));
         device.disk.heal();
@@ -44,9 +41,13 @@ fn inspect_changes_nothing_and_reports_only_what_a_program_can_read() {
         let inspection = inspect_with(&device.disk, &device.paths, &mut || {}).unwrap();
         assert_eq!((device.contents(), inspection.used_bytes), (before, device.disk.used_bytes()));
         let state = inspection.state;
-        let counter = active_counter(&state, "list").expect("one of the two bundles is always there");
-        assert_eq!(device.shown("list"), Some(content("list", counter)));
-        half_done += usize::from(state.floor.versions[&class("list")].counter() != counter);
+        match active_counter(&state, "list") {
+            Some(counter) => assert_eq!(device.shown("list"), Some(content("list", counter))),
+            None => {
+                assert_eq!(state.floor.versions[&class("list")].counter(), 2);
+                recovering += 1;
+            }
+        }
     }
-    assert!(half_done > 0);
+    assert!(recovering > 0);
 }
