@@ -50,7 +50,7 @@ impl Office {
     }
 
     pub fn file(&self) -> Vec<u8> {
-        saved::write(&self.shared.rows, Some(&self.shared.settled()), true)
+        saved::write(&self.shared.rows, Some(&self.shared.settled()), true).flatten().collect()
     }
 
     /// Takes a frame with its trailer. A keepalive must have the word in its id.

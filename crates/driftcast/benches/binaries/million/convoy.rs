@@ -106,6 +106,11 @@ impl Convoy {
         if self.waves < self.roster.waves.load(Relaxed) {
             self.start_wave();
         }
+        let straggler = FIRST_HOST + self.witness.tally.straggler.load(Relaxed);
+        if self.lane.hosts.contains(&straggler) {
+            self.witness.tally.straggler.store(0, Relaxed);
+            println!("    a straggler: {}", self.trucks[(straggler - self.lane.hosts.start) as usize].0);
+        }
         let (mut has_emptied, mut counts) = (true, [0; 2]);
         for place in self.watch.readable() {
             has_emptied &= self.receive(place);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
+use driftcast::link::control::Control;
 use driftcast::link::seal::Seal;
 use driftcast_core::parcel::Parcel;
 use driftcast_core::wire;
@@ -39,7 +40,9 @@ fn junk(parcel: &[u8]) -> Vec<Vec<u8>> {
         let control = |kind: u8| [vec![kind], noise(8, seed)].concat();
         [noise(fastrand::usize(1..600), seed), forged, control(0xF2), control(fastrand::u8(0xF0..=0xF7))]
     };
-    (0..KINDS_OF_EACH).flat_map(kinds).map(|frame| Seal::Agreed(WORD).sealed(&frame)).collect()
+    // With picks, a truck would ask not to be sent the revocation.
+    let junk = (0..KINDS_OF_EACH).flat_map(kinds).filter(|frame| Control::parse(frame) != Some(Control::Picks));
+    junk.map(|frame| Seal::Agreed(WORD).sealed(&frame)).collect()
 }
 
 impl Flood {

@@ -115,6 +115,8 @@ impl Load {
             let truck = move |number: usize| hosts.start - FIRST_HOST + number as u32;
             crew.hire("real", move || {
                 if waves < roster.waves.load(Relaxed) {
+                    // Their patches can fill every core, and must not hold the light trucks up.
+                    rustix::process::setpriority_process(Some(rustix::thread::gettid()), 10).unwrap();
                     group.wake_some(ARRIVAL_US, |number| roster.wave_of(truck(number)) == waves);
                     waves += 1;
                 }

@@ -1,7 +1,7 @@
 //! When each truck reached what, and how long a goal took the trucks that it was for.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, RwLock};
 use std::time::Instant;
 
@@ -21,6 +21,8 @@ impl Bundle {
 pub struct Tally {
     published: RwLock<BTreeMap<[u8; 32], Bundle>>,
     arrivals: Mutex<Vec<(Instant, u32, Bundle)>>,
+    /// A light truck that has not reached a goal, and whose thread should print its state.
+    pub straggler: AtomicU32,
     /// Bytes that the issuer did not sign, and bundles that it did not publish.
     pub wrong: AtomicU64,
     /// The bytes of symbols that light trucks needed.
@@ -102,6 +104,11 @@ impl Goal {
             }
         }
         self.times_s.iter().map(Vec::len).sum::<usize>() as f64 / self.trucks() as f64
+    }
+
+    /// A light truck that has yet to reach it.
+    pub fn straggler(&self) -> Option<u32> {
+        (self.first_light..self.lacked.len() as u32).find(|truck| self.lacked[*truck as usize] != 0)
     }
 
     pub fn trucks(&self) -> usize {

@@ -124,7 +124,7 @@ impl Witness {
         }
         let content = Solver::new(&[], &shards).and_then(|solver| self.open(shard.shape, solver));
         self.capsules.get_mut(&shard.shape).unwrap().content = content;
-        content.ok_or_else(|| eprintln!("a capsule is wrong: {:?}", shard.shape)).is_ok()
+        content.is_some()
     }
 
     /// The release in a capsule, and how many of its payload's last bytes come with it.
@@ -170,7 +170,8 @@ impl Witness {
         let earlier =
             self.releases.iter().rev().map(|(release, _)| release).filter(|it| shape.may_be_of(it.class.id()));
         let unpacked = earlier.map(|it| Some(&**it)).chain([None]).map(|it| Statement::unpack(solver.statement(), it));
-        let statement = unpacked.flatten().find(|statement| self.trust.verify_release(statement).is_ok())?;
+        let statement = unpacked.flatten().find(|statement| self.trust.verify_release(statement).is_ok());
+        let statement = statement.ok_or_else(|| eprintln!("a capsule has no signed statement")).ok()?;
         let News::Release(number) = self.judge(statement)? else { return None };
         let release = self.release(number);
         let (spec, ending) = (release.capsule_payload()?.0, solver.with_tail(&release.tail).payload());

@@ -16,10 +16,10 @@ use crate::link::control::{Control, Digest, Token};
 /// A guest gets statements and symbols in place of capsules after so many misses, and a link after so many.
 const MISSES: (u8, u8) = (2, 4);
 /// A guest whose push waits for its turn is told to be quiet for this long. The push ends that.
-const QUEUED_US: u64 = 8_000_000;
+const QUEUED_US: u64 = 15_000_000;
 /// A guest that has no place in the queue asks again after this long.
 const UNQUEUED_US: u64 = 2_000_000;
-/// A greeting may follow a keepalive by this much, and then no call is needed.
+/// A greeting may follow a keepalive by this much. It has the guest's limits and its inventory.
 const GREETING_US: u64 = 50_000;
 
 /// What has come of a guest's word that it is behind.
@@ -58,6 +58,11 @@ impl Visit<'_> {
             _ if self.row.habits.holds_back && !self.bulletin.is_current(digest) => return self.ask_for_debt(),
             None if is_known => {
                 self.row.progress.misses = 0;
+                return None;
+            }
+            // A newcomer's greeting may yet state smaller limits than its echo has implied.
+            Some(debt) if is_known && self.row.progress.pushed_us(self.limits.now).is_none() => {
+                self.due = Some((debt.traffic(), self.limits.now + GREETING_US));
                 return None;
             }
             _ if is_known || self.form().is_split => {}
@@ -172,9 +177,6 @@ impl Visit<'_> {
         if self.row.progress.misses >= MISSES.1 {
             return Outcome::NeedsLink;
         }
-        if queued_debt.is_some_and(|debt| self.due_at(debt) > Some(self.limits.now)) {
-            return waits;
-        }
         let (reached, form) = (self.reached(), self.form());
         let push = match (page, debt) {
             (Some((epoch, page)), _) => self.drafts.push_for_page(epoch, page, form),
@@ -185,6 +187,9 @@ impl Visit<'_> {
         let Some(push) = push.filter(|push| is_call || push.suits(self.row.habits.rate_bps())) else {
             return Outcome::NeedsLink;
         };
+        if queued_debt.is_some_and(|debt| self.due_at(debt) > Some(self.limits.now)) {
+            return waits;
+        }
         let traffic = if is_call { Traffic::Urgent } else { push.traffic };
         // The guests that a sweep has yet to reach have waited longer.
         let is_queued = self.backlog.is_urgent && self.bulletin.is_crowded && queued_debt.is_some() && !is_call;

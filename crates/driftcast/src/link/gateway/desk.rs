@@ -19,12 +19,14 @@ use crate::link::control::{self, Control};
 use crate::link::datagram::{self, DatagramSocket, Target};
 use crate::link::door::{Door, Limits, Verdict};
 use crate::link::picks::Picks;
-use crate::link::seal::{Unsealed, Word};
+use crate::link::seal::{Seal, Unsealed, Word};
 
 /// A sweep sends about this many datagrams at a time. A socket that counts as writable has room for them.
 const SWEEP_DATAGRAMS: usize = 32;
 /// It also stops once it has made as much as the link's rate carries in this time.
 const SWEEP_US: u64 = 2_000;
+/// If the link's rate has gone unused for this long while a push is due, it is the processor that holds the push up.
+const UNUSED_US: u64 = 2_000;
 /// While a desk is pressed, its door takes this for the link's rate, which allows about 1,700 challenges a second.
 const PRESSED_RATE_BPS: u64 = 10_000_000;
 
@@ -43,7 +45,7 @@ pub struct Desk {
     drafts: Drafts,
     /// The sweeps that the last frames have called for: each with its shard, its traffic and its time.
     called_for: Vec<(usize, Traffic, Uptime)>,
-    /// Whether a crowd waits for an urgent push. An answer to junk costs as much as a frame of that, so few are given.
+    /// Whether a crowd's urgent push waits for the processor. An answer to junk costs as much as a frame of that, so few are given.
     is_pressed: bool,
 }
 
@@ -62,7 +64,7 @@ impl Desk {
         self.read_bulletin(now);
         let sweeps = locked(&self.shared.sweeps);
         self.backlog = Backlog { free_at: sweeps.pacer.free_at(), is_urgent: sweeps.is_urgent_due(now) };
-        self.is_pressed = self.bulletin.is_crowded && self.backlog.free_at <= now && self.backlog.is_urgent;
+        self.is_pressed = self.bulletin.is_crowded && self.backlog.is_urgent && self.backlog.free_at + UNUSED_US <= now;
     }
 
     fn read_bulletin(&mut self, now: Uptime) {
@@ -250,10 +252,13 @@ fn admit(
     word: Option<Word>,
 ) -> bool {
     if let Some((row, cohorts, picks)) = shard.with_cohorts(key) {
+        // A guest that was challenged twice echoes twice with one word, and tells its picks only once.
+        if word.map(Seal::Agreed) != Some(row.habits.seal) {
+            picks.forget(&mut row.picks);
+            row.progress.hurry();
+        }
         row.habits.seal.hear_echo(word);
         cohorts.forget(&mut row.cohort);
-        picks.forget(&mut row.picks);
-        row.progress.hurry();
         (row.is_saved, shard.has_unsaved) = (false, true);
         return false;
     }

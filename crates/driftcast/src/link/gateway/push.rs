@@ -19,6 +19,8 @@ const RELEASE_FRAMES: usize = 6;
 const METERED_BYTES: usize = 2_000;
 /// No path is measured before a push, so its frames are no larger than nearly all paths carry.
 pub const LARGEST_FRAME_BYTES: usize = 1_400;
+/// A frame is padded by up to this much. That saves a pass through the kernel.
+const MOST_PADDING_BYTES: usize = 32;
 /// A token starts with so much of a MAC, which covers the rest.
 const MAC_BYTES: usize = 5;
 
@@ -105,6 +107,7 @@ impl Push {
             }
         }
         with_bytes.iter().for_each(|whole| _ = append(&mut frames, whole, mtu));
+        even_out(&mut frames);
         Self { frames, traffic, extent, serial: news.chronicle.serial() as u16 }
     }
 
@@ -169,6 +172,17 @@ impl Room {
         let (bytes, frames) = if form.is_plain { plain().or_else(capsule) } else { capsule().or_else(plain) }?;
         (self.frames, self.bytes) = (self.frames - frames.len(), self.bytes.saturating_sub(bytes));
         Some(frames)
+    }
+}
+
+/// Pads the frames that are nearly as long as the longest, so that they leave as one segmented datagram.
+fn even_out(frames: &mut [Vec<u8>]) {
+    let longest = frames.iter().map(Vec::len).max().unwrap_or(0);
+    for frame in frames {
+        let padding = vec![0; longest - frame.len()];
+        if padding.len() <= MOST_PADDING_BYTES && wire::can_join(&padding, frame, longest) {
+            frame.splice(..0, padding);
+        }
     }
 }
 

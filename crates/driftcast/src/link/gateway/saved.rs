@@ -59,11 +59,9 @@ impl From<Basics> for Habits {
 }
 
 impl Record {
-    fn append_to(&self, out: &mut Vec<u8>) {
+    fn to_bytes(&self) -> Vec<u8> {
         let body = postcard::to_allocvec(self).unwrap_or_default();
-        out.extend((body.len() as u32).to_le_bytes());
-        out.extend(&sha256(&body)[..size_of::<Sum>()]);
-        out.extend(body);
+        [&(body.len() as u32).to_le_bytes(), &sha256(&body)[..size_of::<Sum>()], &body].concat()
     }
 
     fn take(bytes: &mut &[u8]) -> Option<Self> {
@@ -76,12 +74,11 @@ impl Record {
 }
 
 /// The records of what has been `told`, and of the rows that are unsaved, or of all if `is_whole`. They then count as saved.
-pub fn write(rows: &Rows, told: Option<&Told>, is_whole: bool) -> Vec<u8> {
-    let mut out = Vec::new();
-    told.inspect(|&told| Record::Told(told.clone()).append_to(&mut out));
-    for mut shard in rows.shards() {
+/// Each shard's record is made when it is taken, so that the table is never copied whole.
+pub fn write<'a>(rows: &'a Rows, told: Option<&Told>, is_whole: bool) -> impl Iterator<Item = Vec<u8>> + use<'a> {
+    let of_shards = rows.shards().filter_map(move |mut shard| {
         if !std::mem::take(&mut shard.has_unsaved) && !is_whole {
-            continue;
+            return None;
         }
         let is_due = |row: &mut Row| !std::mem::replace(&mut row.is_saved, true) || is_whole;
         let due: Vec<_> =
@@ -98,11 +95,9 @@ pub fn write(rows: &Rows, told: Option<&Told>, is_whole: bool) -> Vec<u8> {
             );
             places.entry(rows.places.place(key)).or_default().push(saved);
         }
-        if !places.is_empty() {
-            Record::SealedRows(places).append_to(&mut out);
-        }
-    }
-    out
+        (!places.is_empty()).then_some(Record::SealedRows(places))
+    });
+    told.cloned().map(Record::Told).into_iter().chain(of_shards).map(|record| record.to_bytes())
 }
 
 /// Adds the rows of the records before the first that is damaged, and returns what they had been told. The time for which

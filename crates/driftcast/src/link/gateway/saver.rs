@@ -144,26 +144,32 @@ fn save(path: &Path, shared: &Shared, written: Option<Written>, room_bytes: u64)
     }
     if let Some(mut written) = written.filter(|written| written.began.elapsed() < REWRITE_PERIOD) {
         let more = saved::write(&shared.rows, Some(&told).filter(|_| told != written.told), false);
-        written.len += more.len() as u64;
+        append(&mut written.file, &mut written.len, more, room_bytes)?;
         if written.len <= room_bytes {
-            return append(&mut written.file, &more).map(|()| Some(Written { told, ..written }));
+            return Ok(Some(Written { told, ..written }));
         }
     }
     if shared.rows.count() as u64 * ROW_BYTES / 2 > room_bytes {
         return Err(io::Error::other("the storage cap leaves no room for it"));
     }
-    let mut whole = saved::write(&shared.rows, Some(&told), true);
-    // A file that is cut short is still of use, and is written again with the next order.
-    let len = whole.len() as u64;
-    whole.truncate(room_bytes as usize);
     let _ = fs::create_dir(parent(path));
     let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path)?;
-    append(&mut file, &whole)?;
+    // A file that is cut short is still of use, and is written again with the next order.
+    let mut len = 0;
+    append(&mut file, &mut len, saved::write(&shared.rows, Some(&told), true), room_bytes)?;
     [parent(path), parent(parent(path))].into_iter().try_for_each(|folder| RealDisk.sync_dir(folder))?;
     Ok(Some(Written { file, len, began: Instant::now(), told }))
 }
 
-/// Without the sync, a power cut would leave each guest to wait for its next keepalive.
-fn append(file: &mut File, bytes: &[u8]) -> io::Result<()> {
-    if bytes.is_empty() { Ok(()) } else { file.write_all(bytes).and_then(|()| file.sync_data()) }
+/// Adds the records' bytes to `len`, and writes those that stay within the room. Without the sync, a power cut would leave
+/// each guest to wait for its next keepalive.
+fn append(file: &mut File, len: &mut u64, records: impl Iterator<Item = Vec<u8>>, room_bytes: u64) -> io::Result<()> {
+    let before = *len;
+    for record in records {
+        *len += record.len() as u64;
+        if *len <= room_bytes {
+            file.write_all(&record)?;
+        }
+    }
+    if *len == before { Ok(()) } else { file.sync_data() }
 }

@@ -5,15 +5,16 @@ use std::net::{Ipv6Addr, SocketAddr};
 
 use driftcast::link::control::{Control, PUSH_BYTES, REPLY_BYTES, Terms, after_reply, split_offer};
 use driftcast::link::gateway::{Bulletin, MAX_ROWS, Pass, Target};
+use driftcast::link::picks::Picks;
 use driftcast::link::seal::{Seal, marked_id};
 use driftcast_core::Bytes;
-use driftcast_core::node::{LinkId, Quiet};
+use driftcast_core::node::{LinkConfig, LinkId, Quiet};
 use driftcast_core::wire::{Part, PeerState, parts};
 use driftcast_issuer::Change;
 
 use crate::checks::gateway::{Office, SEAL, WIRE, guest};
 use crate::checks::support::station::Station;
-use crate::checks::support::{Rig, noise};
+use crate::checks::support::{Rig, class, noise};
 
 const SECOND: u64 = 1_000_000;
 
@@ -284,6 +285,33 @@ fn a_truck_that_is_further_behind_gets_one_push_with_every_step() {
     yard.run(5);
     yard.assert_all_current_without_links();
     assert_eq!(yard.trucks[1].down.len(), 2, "a reply and a push");
+}
+
+#[test]
+fn a_newcomer_that_is_behind_is_pushed_to_within_the_limits_of_its_greeting() {
+    let mut yard = Yard::new();
+    yard.trucks[1].at = guest(7);
+    yard.publish(1_000, true);
+    let cookie = yard.office.shared.bulletin().cookies.make(yard.office.station.now.uptime, guest(7).0);
+    let truck = &mut yard.trucks[1];
+    truck.say(&mut yard.office, { SEAL }.echo(cookie, true).unwrap().to_frame());
+    truck.keep_alive(&mut yard.office);
+    truck.station.node.remove_link(truck.link);
+    truck.link = truck.station.node.add_link(truck.station.now, LinkConfig { mtu: 300, ..WIRE });
+    yard.run(5);
+    yard.assert_all_current_without_links();
+    assert!(yard.trucks[1].down.iter().all(|frame| frame.len() <= 300));
+}
+
+#[test]
+fn a_second_echo_ends_a_guests_picks_only_if_it_has_another_word() {
+    for (seal, is_pushed) in [(SEAL, false), (Seal::Agreed([0xA2; 4]), true)] {
+        let mut yard = Yard::new();
+        yard.office.take(guest(1), &Picks::of([class("maps").id()]).to_frame().unwrap());
+        yard.office.take_datagram(guest(1), &seal.sealed(&yard.office.echo(guest(1))));
+        yard.publish(400, true);
+        assert_eq!(yard.office.sent.iter().any(|(to, _)| *to == guest(1)), is_pushed);
+    }
 }
 
 #[test]
