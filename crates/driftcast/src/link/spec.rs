@@ -43,9 +43,20 @@ impl LinkArgs {
         for link in self.link.iter().filter(|link| link.budget_bytes_per_day.is_some()) {
             ensure!(budgeted.insert(&link.name), "two links with a budget are both {link}; give each its own port");
         }
+        let is_listening = |link: &LinkSpec| {
+            matches!(link.medium, Medium::Udp { .. })
+                && link.direction == Direction::Both
+                && !link.fetches()
+                && !link.is_uplink()
+        };
+        let serves_others = has_mirror || self.link.iter().any(is_listening);
         let numbered = |(index, link): (usize, &LinkSpec)| {
             let namesakes = self.link[..index].iter().filter(|earlier| earlier.name == link.name).count();
-            LinkSpec { namesakes, ..link.clone() }
+            let mut link = LinkSpec { namesakes, ..link.clone() };
+            if let (Medium::Mirror(source), true, None) = (&mut link.medium, serves_others, link.budget_bytes_per_day) {
+                source.serve_others();
+            }
+            link
         };
         Ok(self.link.iter().enumerate().map(numbered).collect())
     }

@@ -10,6 +10,8 @@ use crate::link::options::Options;
 
 const LONGEST: Duration = Duration::from_secs(86_400);
 const USUAL_CONFIRM: Duration = Duration::from_secs(900);
+/// The issuer signs a heartbeat this often.
+const EVERY_HEARTBEAT: Duration = Duration::from_secs(60);
 const SHORTEST: Duration = Duration::from_secs(1);
 
 /// A mirror, and how to watch it.
@@ -50,6 +52,11 @@ impl Source {
             "a token is never sent over http://; use https://"
         );
         Ok(Self { url: url.trim_end_matches('/').into(), poll, wait, confirm, ca, token })
+    }
+
+    /// Has the link fetch every heartbeat, unless it was told otherwise. Those whom a node serves judge it by their age.
+    pub(in crate::link) fn serve_others(&mut self) {
+        self.confirm.get_or_insert(EVERY_HEARTBEAT);
     }
 
     pub(super) fn usual_confirm(&self) -> Duration {
