@@ -26,8 +26,8 @@ const LIST_CLASS: &str = "revoked";
 const BULK_CLASS: &str = "maps";
 const ISSUER_AT: &str = "127.0.0.1:7401";
 const FIRST_HOST: u32 = Ipv4Addr::new(127, 1, 0, 1).to_bits();
-/// Each size, with twice what nginx sends of it by TLS on four cores, in Gbit/s.
-const SIZES: [(&str, usize, f64); 3] = [("50k", 50_000, 16.0), ("500k", 500_000, 27.0), ("8M", 8_000_000, 32.0)];
+/// Each size, with twice what nginx sends of it by TLS on four cores without loss, in Gbit/s.
+const SIZES: [(&str, usize, f64); 3] = [("50k", 50_000, 24.0), ("500k", 500_000, 38.0), ("8M", 8_000_000, 48.0)];
 const LIGHT_THREADS: usize = 16;
 /// As many trucks draw at once as a web server's benchmark has connections.
 const AT_ONCE: usize = 2_000;
