@@ -449,7 +449,7 @@ def check(E):
         a, b = [e for e in statuses[d] if e['t1'] < f['t0']][-1:], [e for e in statuses[d] if e['t0'] > f['t']][:1]
         if name and a and b and not floorless(d, b[0]['t1']) and not during(d, ('wipe', 'restore', 'damage', 'reload'), a[0]['t0'] - 5, b[0]['t1']):
             for c, s in a[0]['got']['classes'].items():
-                if s['version']: x = b[0]['got']['classes'].get(c, {}); claim(name, (x.get('version') or 0) >= s['version'] or x.get('state') == 'retired' or rel[c].get(general(c, x.get('newest_version')), {}).get('retires'), b[0], (c, s, x))
+                if s['version']: x = b[0]['got']['classes'].get(c, {}); claim(name, (x.get('version') or 0) >= s['version'] or x.get('state') == 'retired' or any(rel[c].get(general(c, x.get(k)), {}).get('retires') and x[k] > s['version'] for k in ('newest_version', 'removed_version')), b[0], (c, s, x))
     for e in K['adopt']: claim('D7 adopt works', e['rc'] == 0, e, e['err'])
     for e in K['memory']: claim('D10 32 MB are enough', e['bytes'] <= 32e6, e)
     for e in K['approved']:

@@ -517,11 +517,12 @@ def carry(a, b, m):
         while x := a.recv(1 << 16): time.sleep(slow.get(m, 0)); b.sendall(x)
     except OSError: pass
     for s in (a, b):
+        conns[m].discard(s)
         try: s.shutdown(2)
         except OSError: pass
 conns = {}
 def proxy(m, port):
-    server = socket.create_server(('10.9.0.1', port), backlog=128); conns[m] = []
+    server = socket.create_server(('10.9.0.1', port), backlog=128); conns[m] = set()
     envs[m] = {'AWS_ENDPOINT_URL': f'http://10.9.0.1:{port}', 'AWS_ACCESS_KEY_ID': 'test', 'AWS_SECRET_ACCESS_KEY': 'only-for-tests', 'AWS_REGION': 'us-east-1'}
     def serve():
         while True:
@@ -529,7 +530,7 @@ def proxy(m, port):
             try: assert m not in out; s = socket.create_connection(('127.0.0.1', S3))
             except (AssertionError, OSError): c.close(); continue
             for x in (c, s): x.setsockopt(6, socket.TCP_NODELAY, 1)
-            conns[m] = conns[m][-60:] + [c]; thread(carry, c, s, m); thread(carry, s, c, m)
+            conns[m].add(c); thread(carry, c, s, m); thread(carry, s, c, m)
     thread(serve)
 litter = []
 def weed():
@@ -598,7 +599,7 @@ def outage(who, on):
     if not on: out.difference_update(who)
     rec('outage', who=who, on=on)
     if on: out.update(who)
-    for x in [x for m in who for x in conns[m] if on]:
+    for x in [x for m in who for x in conns[m].copy() if on]:
         try: x.shutdown(2)
         except OSError: pass
 def s3(method, path, body=None):
@@ -722,7 +723,7 @@ def fault(kind, n, r):
         for p in r.sample(x := glob.glob(f'{n.name}/cache/*'), min(2, len(x))): flip(p, r)
     elif kind == 'outage':
         who = r.choice([[n.name], [n.name], ['A', 'B', 'CI']]); rec('outage', who=who, on=True); out.update(who)
-        for x in [x for m in who for x in conns[m]]:
+        for x in [x for m in who for x in conns[m].copy()]:
             try: x.shutdown(2)
             except OSError: pass
         wait(10); out.difference_update(who); rec('outage', who=who, on=False)
