@@ -89,7 +89,6 @@ impl List {
             // What is signed must outlive a loss, even if its writer failed before it had a second copy.
             match machine.stores.shared() {
                 Some(store) => self.upload_to(store)?,
-                None if machine.stores.is_cut_off => {}
                 None => locked(&self.folders).mend(&self.book)?,
             }
             let mut standing = self.standing(&ledger);

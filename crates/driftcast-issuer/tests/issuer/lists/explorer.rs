@@ -20,6 +20,7 @@ const STEPS: usize = 60;
 
 struct Addition {
     id: Id,
+    machine: usize,
     /// Whether it must outlive every fault to come.
     is_safe: bool,
     is_urgent: bool,
@@ -64,10 +65,14 @@ impl World {
         Ok(Issuer::open_with(Arc::new(rig.disk.clone()), &rig.paths.dir, connect)?.on_machine(name))
     }
 
-    /// The additions of `id` that no removal can have taken back.
+    /// The additions of `id` that no removal can have taken back. A state that has one of a machine's additions may stand for
+    /// that machine's earlier ones too, even if its reader failed to read them.
     fn standing(&self, id: &Id) -> impl Iterator<Item = (usize, &Addition)> {
-        let is_spared =
-            move |number: usize| !self.removals.iter().any(|it| it.id == *id && it.saw.contains(&name(number)));
+        let is_spared = move |number: usize| {
+            let machine = self.additions[number].machine;
+            let mut later = (number..self.additions.len()).filter(|it| self.additions[*it].machine == machine);
+            !later.any(|later| self.removals.iter().any(|it| it.id == *id && it.saw.contains(&name(later))))
+        };
         self.additions.iter().enumerate().filter(move |(number, it)| it.id == *id && is_spared(*number))
     }
 
@@ -112,7 +117,7 @@ impl World {
         match action {
             0..3 => {
                 let change = change(name(self.additions.len()), None);
-                self.additions.push(Addition { id, is_safe: false, is_urgent: pace == Pace::Urgent });
+                self.additions.push(Addition { id, machine, is_safe: false, is_urgent: pace == Pace::Urgent });
                 list.record([&change], rig.tick())?;
                 self.additions.last_mut().unwrap().is_safe = is_safe(list.upload());
             }
