@@ -167,3 +167,41 @@ fn many_commands_leave_few_files_and_lose_nothing() {
     machines[1].wipe();
     assert_eq!(Desk::open(&machines[1]).list.ids().len(), 200);
 }
+
+/// Signs the urgent part, and lets another process do `meanwhile` between the making of its file and the commit.
+fn sign_around(desk: &Desk<'_>, meanwhile: impl Fn(&Desk<'_>)) {
+    let readings = std::cell::Cell::new(0);
+    let clock = || {
+        // The clock is read when a round begins, and then for each release.
+        if readings.replace(readings.get() + 1) == 1 {
+            meanwhile(&Desk::open(desk.rig));
+        }
+        desk.rig.tick()
+    };
+    desk.list.sign(Round::Urgent, &clock).unwrap();
+    assert!(readings.get() > 1);
+}
+
+#[test]
+fn an_addition_is_not_lost_to_an_urgent_removal_that_is_being_signed() {
+    let rig = Rig::new(1);
+    let desk = Desk::create(&rig, "a");
+    desk.remove("a", Pace::Urgent);
+    sign_around(&desk, |other| {
+        other.add("a", Pace::Routine);
+        other.sign(Round::Routine);
+    });
+    assert_eq!(desk.sign_all(), ids("a"));
+}
+
+#[test]
+fn a_removal_is_not_lost_to_an_urgent_addition_that_is_being_signed() {
+    let rig = Rig::new(1);
+    let desk = Desk::create(&rig, "");
+    desk.add("a", Pace::Urgent);
+    sign_around(&desk, |other| {
+        other.remove("a", Pace::Routine);
+        other.sign(Round::Routine);
+    });
+    assert_eq!(desk.sign_all(), []);
+}

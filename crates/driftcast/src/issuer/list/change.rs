@@ -150,7 +150,6 @@ impl ChangeArgs {
                 id => all.push(id.parse().with_context(|| format!("{id:?} is not an id"))?),
             }
         }
-        ensure!(!all.is_empty(), "standard input has no ids, so nothing was changed");
         all.sort_unstable();
         all.dedup();
         Ok(all)

@@ -58,9 +58,9 @@ fn what_a_list_does_not_support_is_refused_by_name() {
     fails(fleet.issuer("get").arg("cards").arg(fleet.path("got")), "it is a list");
     fails(&mut list("init", issuer), "a list already");
     fails(list("add", issuer).args(["b", " c"]), "space");
-    fs::write(&file, "b\n\"c\"\n").unwrap();
+    fs::write(&file, "b\nc,lost\n").unwrap();
     fails(list("add", issuer).arg(""), "empty");
-    fails(driftcast().args(["list", "init"]).arg(issuer).arg("badges").arg(&file), "line 2 is in quotes");
+    fails(driftcast().args(["list", "init"]).arg(issuer).arg("badges").arg(&file), "line 2 has several columns");
     fails(&mut list("init", &Fleet::with(&["--stamp-bits=8", "--oldest-program=0.2"]).path("issuer")), "a list");
     assert_eq!(carried(&fleet, "truck"), "a\n");
     succeeds(fleet.issuer("retire").arg("cards"));

@@ -1,0 +1,61 @@
+# A list's log, and who signs it
+
+## The problem
+
+Revocations come one at a time from several services. With a file, five services that each read, added and published lost 5 of 15 acknowledged ids, and under a lock the
+last of fifty waited 77 s. A release cannot be the acknowledgement, since its stamp takes half a second of hashing and a bucket's head takes one writer at a time.
+So a change is first made durable in a log, and is signed later. [lists-on-devices.md](lists-on-devices.md) has the two files that are signed.
+
+## The log is a set
+
+Only the last of these was built. The others fell to the case in the right column.
+
+| Option | Why not |
+|---|---|
+| One numbered sequence, with each slot taken by a conditional write | Two busy machines race for every slot. A machine without the bucket has no number, and a restored bucket gives numbers out again |
+| A timestamp on each change, and the latest wins | A slow clock lets a removal undo a later addition |
+| A counter for each id | A cut-off machine's addition can get a lower count than the one that the remover saw |
+| A tag for each id, as its `ETag` | A removal of 100,000 ids would need 100,000 tags |
+| A graph of batches, whose heads are the state | Telling whether an old state includes an addition takes a walk |
+| A set of batches in streams, and a state is the last stamp of each stream | Chosen |
+
+A stream belongs to a machine and a slot, and a process locks a slot for one write. One stream for each process would make the state's tag grow with every command. One for each
+machine would let a paused command stop the daemon. A batch is known by its checksum, so a cloned or restored machine that writes a stream twice loses nothing.
+
+The directory, the spare and the bucket each hold the set in any number of files. Mending is the same everywhere: save the batches that a place lacks. So is packing: save one file, and then remove its parts.
+Nothing is ever dropped, since the log must say who made each change. At 10,000 changes a day it grows by about 1 MB a day, and a process holds all of it in memory.
+
+**Objects in the bucket are signed with a release key.** The first design had no signature. Whoever could write to the bucket could then have had any removal signed, which is more than the threat model gives him.
+The signature is on the object and not on the batch, so that after a revocation of keys each machine can upload what it has under the new key.
+
+## A signer has no memory
+
+The state says which batches each signed file covers, by the file's hash. A round edits the file that has won, and commits only if nothing came in between. That one rule serves for two active machines, a killed
+signer, a rotation and a conflict: whatever the winner does not cover is signed again. A comparison of the whole list with the log was the first idea. It costs a second for a million ids,
+and would remove every id that the signer had not downloaded yet. It now runs only after a revocation of keys or a loss.
+
+A coverage has a count and a sum beside each stream's last stamp. With the stamp alone, a restored machine's new batches would pass for covering the ones that it had forgotten.
+
+## What was wrong at first
+
+| Guess | What showed it | Now |
+|---|---|---|
+| A machine without the bucket can sign a base | A truck went from listed to a confirmed clear, since no device notices a routine release that lacks another's additions (`outage_base_clears_a_listed_id`) | It signs only the urgent part, for which a device does notice. Up to 2,000 other additions ride there |
+| A restored issuer's urgent part will be disputed | Only a bucket's releases say what their signer knew (`restored_issuer_clears_a_forgotten_addition`) | It takes the ids back from its relay. If it cannot, its file needs a base that does not exist yet |
+| The two parts can be committed independently | An addition that changed nothing was covered while an urgent removal was being stamped | A release that clears an id fails if the base's coverage has moved, and the reverse |
+| A signer that lacks changes can only miss additions | The explorer: it listed again an id whose removal was covered already | Its file is marked, and the next signer without a doubt compares it with the log |
+| A change that failed may be signed from one copy | The explorer: a restore then took a signed change from the log | Both folders are mended before a round |
+| The fuller count of a stream is the right one | A test: new batches outnumbered the lost ones, and hid the loss | A stream with a loss keeps its old count |
+
+The explorer is `tests/issuer/lists/explorer.rs`. It runs two processes on each of two machines with power cuts, kills, failing disks, restores, outages and clocks that disagree. Its steps do not overlap,
+so the race was found by a model that read the code.
+
+## Pacing
+
+An urgent change is signed at once unless the last urgent release is under a second old. The machine that took a change signs it, and another does so three seconds later, so there is no leader to elect.
+Urgent and routine rounds have a thread each. A list's release skips the second of sleep that dates a file's, since it names exactly what it replaces.
+
+A crash between a bulk base and the urgent notice after it loses the notice until the next urgent change. Devices then lack only the hint `behind`.
+
+## Measurements
+
