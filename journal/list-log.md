@@ -42,6 +42,8 @@ A coverage has a count and a sum beside each stream's last stamp. With the stamp
 |---|---|---|
 | A machine without the bucket can sign a base | A truck went from listed to a confirmed clear, since no device notices a routine release that lacks another's additions (`outage_base_clears_a_listed_id`) | It signs only the urgent part, for which a device does notice. Up to 2,000 other additions ride there |
 | A restored issuer's urgent part will be disputed | Only a bucket's releases say what their signer knew (`restored_issuer_clears_a_forgotten_addition`) | It takes the ids back from its relay. If it cannot, its file needs a base that does not exist yet |
+| An urgent file that cannot be read had only urgent additions | One that rode there during an outage went from listed to clear (`flapping_bucket_clears_a_carried_addition`) | Its stand-in gets every addition that the base lacks, or needs a later base |
+| A base that is made afresh needs no additions | The explorer: the old urgent file cleared an id that the lost base had listed again | It is given every listed id |
 | The two parts can be committed independently | An addition that changed nothing was covered while an urgent removal was being stamped | A release that clears an id fails if the base's coverage has moved, and the reverse |
 | A signer that lacks changes can only miss additions | The explorer: it listed again an id whose removal was covered already | Its file is marked, and the next signer without a doubt compares it with the log |
 | A change that failed may be signed from one copy | The explorer: a restore then took a signed change from the log | Both folders are mended before a round |

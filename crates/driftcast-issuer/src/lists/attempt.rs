@@ -158,17 +158,22 @@ impl Attempt<'_> {
         let opened = list.editor(self.machine, &self.standing, false)?;
         let is_new = matches!(opened, Err([None, _]));
         // A new base would pass for all that the lost files had.
-        let is_whole = opened.as_ref().is_ok_and(|editor| !self.may_lack_changes() || is_complete(editor.files()));
-        if let Some(doubt) = doubt.filter(|_| !is_whole) {
+        if let Some(doubt) = doubt.filter(|_| opened.is_err()) {
             return Err(ListRefusal::Unmendable(doubt).of(&list.name));
         }
         let new_base = || list::create(list.ids(), self.now_s).base;
         let mut editor = opened.unwrap_or_else(|files| self.mended(files, new_base, self.now_s));
         self.join_rivals(&mut editor)?;
-        let (mut added, mut removed) = (Vec::new(), self.removed());
-        if !is_new {
-            added = list.those_that_are(true, work.additions.all());
+        if let Some(doubt) = doubt.filter(|_| self.may_lack_changes() && !is_complete(editor.files())) {
+            return Err(ListRefusal::Unmendable(doubt).of(&list.name));
         }
+        let mut removed = self.removed();
+        let added = match (is_new, urgent.own) {
+            (false, _) => list.those_that_are(true, work.additions.all()),
+            // An old urgent part may clear an id that only the lost base had listed again.
+            (true, Some(_)) => list.ids(),
+            (true, None) => Vec::new(),
+        };
         // Without a coverage the files may have ids that the log never had, or lack some that were added long ago.
         let is_checked = base.needs_check() && doubt.is_none();
         if is_checked && base.own.or(urgent.own).is_some() {
@@ -223,20 +228,35 @@ impl Attempt<'_> {
 
     /// The files that the next urgent part starts from. It never fails for want of a base.
     fn urgent_editor(&self, needs_base: bool) -> Result<Editor> {
-        let mut editor = self.list.editor(self.machine, &self.standing, !needs_base)?.unwrap_or_else(|files| {
-            let base = files[0].clone().filter(|_| !self.may_lack_changes());
-            let base = base.and_then(|base| ListFile::open(base.into()).ok());
-            self.mended(files, || list::create([], 0).base, base.map_or(self.now_s + 1, |base| base.mark()))
-        });
+        let any_base = !needs_base && self.standing.urgent_rivals().next().is_none();
+        let mut editor = match self.list.editor(self.machine, &self.standing, any_base)? {
+            Ok(editor) => editor,
+            Err([base, None]) => self.stand_in(base, BTreeSet::new(), true),
+            Err(files) => self.mended(files, || list::create([], 0).base, self.now_s + 1),
+        };
         let may_displace = self.doubt == Some(Doubt::Restored) && self.standing.may_displace_additions(self.machine);
         if may_displace && is_complete(editor.files()) {
             let Files { base, urgent } = editor.files().clone();
-            // It needs a base that only `list resume` brings, so until then no device calls a forgotten id clear.
-            let listed = Vec::from_iter(ids_in(urgent, false));
-            editor = self.mended([Some(base), None], || list::create([], 0).base, self.now_s + 1);
-            editor.urgent(&listed, &[]);
+            editor = self.stand_in(Some(base), ids_in(urgent, false), false);
         }
         self.join_rivals(&mut editor).map(|()| editor)
+    }
+
+    /// A new urgent file with `kept`, in place of one that cannot be read. It needs the present base, and has each addition
+    /// which that lacks. Unless that `is_possible`, it needs a base that is still to come, and no id is clear until then.
+    fn stand_in(&self, base: Option<Bytes>, mut kept: BTreeSet<Id>, is_possible: bool) -> Editor {
+        let covered = self.standing.base.coverage.map(|coverage| coverage.additions.clone()).unwrap_or_default();
+        let uncovered = locked(&self.list.book).beyond(&covered);
+        let carried = uncovered.all().filter(|batch| batch.is_addition() && batch.head.order.pace != Pace::Urgent);
+        let is_whole = is_possible
+            && !self.may_lack_changes()
+            && carried.clone().map(|batch| batch.count).sum::<usize>() <= 2 * MOST_CARRIED;
+        kept.extend(self.list.those_that_are(true, carried.filter(|_| is_whole)));
+        let present = base.clone().filter(|_| is_whole).and_then(|base| ListFile::open(base.into()).ok());
+        let needs = present.map_or(self.now_s + 1, |base| base.mark());
+        let mut editor = self.mended([base, None], || list::create([], 0).base, needs);
+        editor.urgent(&Vec::from_iter(kept), &[]);
+        editor
     }
 
     /// Opens the files, with a stand-in for each that is lost. The urgent one `needs` a base of that mark, so that no device
@@ -259,8 +279,15 @@ impl Attempt<'_> {
         let (class, mut theirs) = (self.standing.urgent.class, BTreeSet::new());
         for (entry, release) in self.standing.urgent_rivals() {
             let shelf = Shelf::of_newest(&self.machine.stores, class, Some(entry));
-            theirs.extend(build::bundle_of(release, &shelf).into_iter().flat_map(|file| ids_in(file, false)));
+            let (file, own) = (build::bundle_of(release, &shelf), editor.files().clone());
             shelf.check()?;
+            match file {
+                Some(file) => theirs.extend(ids_in(file, false)),
+                None => {
+                    *editor =
+                        self.stand_in(Some(own.base.clone()), ids_in(own.urgent.clone(), false), is_complete(&own))
+                }
+            }
         }
         if !theirs.is_empty() {
             let own = ids_in(editor.files().urgent.clone(), false);
