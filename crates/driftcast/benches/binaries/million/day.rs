@@ -169,14 +169,12 @@ fn whole<'a>(sheet: &mut Sheet, mut scene: Scene<'a>) -> Scene<'a> {
         bundles.push(scene.watch_for(&[Bundle { class, place: 0 }], takes_it).goal);
         site::on(scene.cores.of_issuer(), || office::publish_bulk(&office.fleet, &office.tally, class, bytes));
     }
-    for (what, goals, target) in [
-        ("a day's revocations", revocations, Target::AtMost(5.0)),
-        ("its waves of waking trucks", waves, Target::None),
-        ("its bundles", bundles, Target::None),
-    ] {
+    for (what, goals, target) in
+        [("a day's revocations", revocations, Target::AtMost(5.0)), ("its waves of waking trucks", waves, Target::None)]
+    {
+        let is_patient = || started.elapsed().as_secs_f64() < DAY_S as f64 + PATIENCE_S;
         let rounds = Vec::from_iter(goals.into_iter().map(|mut goal| {
-            while goal.follow(&scene.office.tally) < 1.0 && started.elapsed().as_secs_f64() < DAY_S as f64 + PATIENCE_S
-            {
+            while goal.follow(&scene.office.tally) < 1.0 && is_patient() {
                 std::thread::sleep(Duration::from_millis(100));
             }
             Round { scores: goal.scores(), spent: Default::default() }
@@ -184,6 +182,10 @@ fn whole<'a>(sheet: &mut Sheet, mut scene: Scene<'a>) -> Scene<'a> {
         scene.left_behind += rounds.iter().flat_map(|round| &round.scores).map(|score| score.missing).sum::<usize>();
         record_rounds(sheet, what, &rounds, target);
     }
+    // The bundles come faster than one uplink carries them, so some are still on their way.
+    let shares = Vec::from_iter(bundles.iter_mut().map(|goal| 100.0 * goal.follow(&scene.office.tally)));
+    let what = format!("its bundles: trucks that have theirs after {} s", started.elapsed().as_secs());
+    sheet.record(&what, &shares, "%", Target::None);
     scene
 }
 
