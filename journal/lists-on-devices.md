@@ -44,7 +44,7 @@ These are bytes for each id. "Groups" share the first bytes of neighbouring ids,
 Rice codes would save 3% on random ids, lose on clustered ones, and need a second code for text. Because the file is packed, its checkpoint is stored as it is. A device then copies the checkpoint from
 its own file in steps, where compressing would need the whole list in memory.
 
-The records in the file are the bytes of the step. So appending needs no decoding, and does not read the old file. A removal names the id's slot, and takes 3.7 bytes in a usual batch.
+The records in the file are the bytes of the step. So appending needs no decoding, and does not read the old file. A removal names the id's slot, which takes at most 3 bytes, and 2 more for each batch.
 Over 16 days, the two logs together had 17.0 bytes for each addition if a removal counts as 3.5. The base's alone had 16.2. A lone urgent id takes 20 to 23.
 
 The file has no index. A reader makes one while it hashes the file, with a hash for each page of about 800 bytes. That also makes damage after opening show as "cannot tell", which an index in the file would not.
@@ -86,4 +86,12 @@ hours, which have only 120. Through a gateway, an urgent id costs 364 bytes in t
 
 ## What is left
 
-RESULTS
+[The benchmarks](../docs/benchmarks.md#lists-on-a-device) have the figures. These miss their targets:
+
+- **Processor time for an urgent addition.** A profile shows no work that depends on the list. Over half of the time is in the kernel. Any activation makes six new files (the release, the stream, its
+  Merkle cap, two copies of the floor and the notes), removes as many, and syncs eight times. SQLite appends to one open file. Coming near it would take one log for all of a device's small records, in place of the floor's two files. That
+  changes what promises 2 and 3 rest on, so I did not try it.
+- **Writes on the day of a fold.** A fold writes the list twice: as the active file, and as the checkpoint that the device keeps for its neighbours. The mean day has 30 MB. Serving the checkpoint from the active file would save 15 MB on that day.
+- **The slowest lookups.** A lookup reads one page by a system call, and hashes it. Keeping the list in memory would be quicker, but ten million ids would not fit in 32 MB.
+
+An ordinary text file of sorted ids shares the records, as patch form 12.
