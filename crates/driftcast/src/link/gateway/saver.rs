@@ -158,7 +158,7 @@ fn save(path: &Path, shared: &Shared, written: Option<Written>, room_bytes: u64)
     let mut len = 0;
     append(&mut file, &mut len, saved::write(&shared.rows, Some(&told), true), room_bytes)?;
     [parent(path), parent(parent(path))].into_iter().try_for_each(|folder| RealDisk.sync_dir(folder))?;
-    Ok(Some(Written { file, len, began: Instant::now(), told }))
+    Ok((len <= room_bytes).then(|| Written { file, len, began: Instant::now(), told }))
 }
 
 /// Adds the records' bytes to `len`, and writes those that stay within the room. Without the sync, a power cut would leave
@@ -172,4 +172,33 @@ fn append(file: &mut File, len: &mut u64, records: impl Iterator<Item = Vec<u8>>
         }
     }
     if *len == before { Ok(()) } else { file.sync_data() }
+}
+
+#[cfg(test)]
+mod tests {
+    use driftcast_core::node::{LinkConfig, LinkKind};
+
+    use super::super::Bulletin;
+    use super::super::row::{Habits, Row};
+    use super::*;
+    use crate::link::cookie::Cookies;
+
+    #[test]
+    fn a_file_that_was_cut_short_is_written_afresh_once_there_is_room() {
+        let config = LinkConfig { kind: LinkKind::Wire, rate_bps: 1_000_000, mtu: 1_400, frame_overhead: 0 };
+        let [shared, restarted] =
+            [(); 2].map(|()| Shared::new(config, Bulletin::new(Cookies::new(&[7; 64])), u64::MAX));
+        for port in 0..64 {
+            let key = shared.rows.places.key((([192, 0, 2, 1], port).into(), None)).unwrap();
+            shared.rows.shard_of(key).insert(Row::new(key, Habits::default(), Uptime(0)));
+        }
+        let folder = tempfile::tempdir().unwrap();
+        let (path, mut written) = (folder.path().join("guests/rows"), None);
+        let counts = [32 * ROW_BYTES, 1_000_000].map(|room_bytes| {
+            written = save(&path, &shared, written.take(), room_bytes).unwrap();
+            saved::read(&fs::read(&path).unwrap(), &restarted.rows, Uptime(0));
+            restarted.rows.count()
+        });
+        assert!(counts[0] < 64 && counts[1] == 64, "{counts:?}");
+    }
 }
