@@ -5,7 +5,7 @@
 A gateway kept a whole link for each truck: 7 kB, a visit on every heartbeat, and 16 frames and 120 to 140 µs for each revocation, on one thread. It held 16,384.
 After a restart it waited 49 s for their polls. A profile had no single cause, since the sends, the reports, the maps and the building of each frame all took a share.
 
-[transports.md](../docs/transports.md#pushes) has the rules that replaced this.
+[transports.md](../docs/transports.md#pushes) has the rules that replaced this. Pushes have since been [made for each guest](pushes-from-a-chronicle.md), and rows no longer have a bit for each.
 
 ## What each change gains
 

@@ -83,6 +83,22 @@ Two other ways to send were then timed bare, in a throwaway C loop: 320,000 data
 
 Neither was built into the gateway. AF_XDP has the packet socket's drawbacks, and was not tried.
 
+## An ordinary day
+
+The light trucks above followed one class, were never more than one release behind, and could fetch nothing large. So the benchmark measured only the easiest case. They were rewritten for `BENCH day`, and `BENCH million` uses them too.
+
+| Question | Rejected | Why | Chosen |
+|---|---|---|---|
+| How does a light truck check bytes? | One real node for each thread, as before | Each capsule had to be tried on a twin that replayed the history, which does not scale to many classes and bursts. | Each thread verifies a statement's signature once, and compares later copies. A capsule's bytes are compared with the issuer's payload, and each symbol is hashed up to its signed root. |
+| How does it fetch? | A second copy of the pacing | The two would drift apart. | The node's own `Drawer`. |
+| Who adds delay and loss? | The kernel | This one has no `netem`, and a rule of nftables drops a whole segmented datagram at once. | The load, for each datagram. Real nodes reach the gateway through a thread that does the same. |
+| What limits the uplink? | Only the gateway's `rate` | A gateway that broke its rate would pass. | The load also queues what the gateway sends at that rate, and drops beyond 200 ms. |
+
+- **The real nodes limit themselves.** 10,000 of them share 16 threads. Each applies every step, and compresses the list again whenever its checkpoint moves. In a profile of a stream, PPMd's encoder and the minting of symbols led.
+  They run at low priority, so that the light trucks do not wait for them, and their long background jobs are never run.
+- **The flood silenced its own trucks.** Its noise is sealed with a hostile truck's word, and some began with the byte of a frame of picks. 29 trucks never got the revocation, as they had asked. The flood now leaves those out.
+- **One capsule in a stream failed the check,** in two runs, on every thread. The real nodes activated only published bytes. It did not recur in a later run, and whether the check or the capsule was at fault is not known.
+
 ## Left out
 
-Round trips, NATs, IPv6 trucks, a real network interface, several classes, and trucks with a budget or of an earlier release.
+NATs, IPv6 trucks, a real network interface, trucks with a budget or of an earlier release, and a name with several addresses. The seeded tests have NATs that forget.
