@@ -75,6 +75,8 @@ pub struct Shared {
     leaving: Option<Leaving>,
     /// The time of the latest frame or poll.
     seen_at: Uptime,
+    /// Until then a neighbour that lacks what this device lacks is taken to have a whole holder.
+    shares_holder_until: Uptime,
     /// From then on it has been in this company for long enough to tell whether the link is quiet.
     listened_at: Uptime,
     frame: Frame,
@@ -131,6 +133,7 @@ impl Shared {
             path: Path::default(),
             leaving: None,
             seen_at: now,
+            shares_holder_until: now,
             listened_at: now,
             frame: Frame::default(),
         }

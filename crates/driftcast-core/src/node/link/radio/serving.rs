@@ -21,6 +21,9 @@ const BLIND_CAUTION: u64 = 8;
 const WORN_PATIENCES: u64 = 5;
 /// While the device goes on waiting, its worn streams give way for one spell in this many.
 const WAITING_SPELLS: u64 = 3;
+/// After an asker has named a whole holder, a partial one does not volunteer for this many patiences. The whole holder
+/// has probably only paused, and its symbols serve both of them.
+const SHARED_PATIENCES: u64 = 2;
 /// An overdue probe waits for a window for at most this many rounds.
 const OVERDUE_ROUNDS: u64 = 4;
 
@@ -38,8 +41,15 @@ impl Shared {
         let known = self.outbox.streams.all.iter().find(|stream| stream.spec.id == spec.id);
         let is_chosen = known.and_then(|stream| stream.tenure.as_ref()).is_some_and(|it| it.is_chosen_by(request));
         // A partial holder has little that is new, so it volunteers only in a small and quiet group, to one who has no sender at all.
-        let may_forward =
-            request.senders.is_empty() && self.timers.is_quiet && self.timers.others() <= 2 * LINE_NEIGHBOURS;
+        let others = self.timers.others();
+        let may_forward = request.senders.is_empty()
+            && self.timers.is_quiet
+            && others <= 2 * LINE_NEIGHBOURS
+            && self.shares_holder_until <= now;
+        // With only two neighbours, that asker may be the one before this device in a line.
+        if partial.is_some() && others > 2 && request.senders.iter().any(|label| *label < PARTIAL_LABEL) {
+            self.shares_holder_until = now + SHARED_PATIENCES * timing.patience_us();
+        }
         // It stops for an asker that has found a whole holder, or it would take the air from what it needs itself.
         let is_chosen = is_chosen && (partial.is_none() || request.senders.iter().all(|label| *label >= PARTIAL_LABEL));
         let is_asked = is_chosen || (request.is_open && (partial.is_none() || may_forward));
