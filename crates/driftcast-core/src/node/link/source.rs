@@ -1,6 +1,6 @@
 //! A supply of fresh symbols from a whole payload, minted a little ahead of the link.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 
@@ -16,6 +16,8 @@ use crate::payload::{Geometry, PayloadSpec, SUBTREE_HEIGHT, SUBTREE_LEAVES, Subt
 
 /// Minting keeps this far ahead of the link.
 const AHEAD_US: u64 = 20_000;
+/// A block may have this many turns early.
+const EARLY_TURNS: u8 = 2;
 const MAX_BATCHES: usize = 24;
 /// The most subtrees that one stream waits for. More would only queue, and be out of date when their turn came.
 const MAX_ORDERS: usize = 8;
@@ -72,10 +74,10 @@ pub struct SymbolSource {
     /// The same for those that were substitutes, until the cursor has skipped them.
     borrowed: LeafSet,
     next_block: u32,
-    /// The block that an asker near its end lacks most of. It may have its next turn early, so a lie only changes the order.
+    /// The block that an asker near its end lacks most of. It may have its next turns early, so a lie only changes the order.
     pub favoured: Option<u32>,
-    /// The blocks that have had their next turn.
-    early: BTreeSet<u32>,
+    /// How many of its next turns each block has had.
+    early: BTreeMap<u32, u8>,
     /// A wire is served one block after another, so that its peer solves each while the next arrives.
     is_in_order: bool,
     batches: VecDeque<Batch>,
@@ -134,7 +136,7 @@ impl SymbolSource {
             // Many holders that each get a thin share of a channel would otherwise all stay in the first block.
             next_block: rng.u32(..geometry.blocks),
             favoured: None,
-            early: BTreeSet::new(),
+            early: BTreeMap::new(),
             is_in_order,
             batches: VecDeque::new(),
             proofs: ProofPlanner::default(),
@@ -255,16 +257,19 @@ impl SymbolSource {
         let mut tries = self.geometry.blocks as usize + MAX_BATCHES;
         while tries > 0 && self.batches.iter().map(|batch| self.wanted_of(batch)).sum::<u32>() < ahead_leaves {
             tries -= 1;
-            let favoured = self.favoured.filter(|block| self.is_short(*block) && !self.early.contains(block));
+            let favoured = self.favoured.filter(|block| {
+                self.is_short(*block) && self.early.get(block).is_none_or(|turns| *turns < EARLY_TURNS)
+            });
             let Some(block) = favoured.or_else(|| self.short_block()) else { return };
             if !self.make_room() {
                 return;
             }
             if favoured.is_some() {
-                self.early.insert(block);
+                *self.early.entry(block).or_default() += 1;
             } else {
                 self.next_block = (block + u32::from(!self.is_in_order)) % self.geometry.blocks;
-                if self.early.remove(&block) {
+                if let Some(turns @ 1..) = self.early.get_mut(&block) {
+                    *turns -= 1;
                     continue;
                 }
             }
