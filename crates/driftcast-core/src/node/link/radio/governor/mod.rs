@@ -24,7 +24,7 @@ use crate::payload::PayloadId;
 use crate::wire::Priority;
 
 /// The share of the time that the windows take.
-const CEILING: f64 = 0.55;
+const CEILING: f64 = 0.6;
 /// A hole is long enough for a request and its answer, and for a few tries.
 const HOLE_SLOTS: u64 = 8;
 /// Each hole is longer or shorter by up to this share, so that senders which cannot hear each other fall out of step.
