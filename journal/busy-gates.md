@@ -29,6 +29,9 @@ The figures are the routine bundle's C99 in simulated seconds.
 With only the first two of the kept changes, `rush-hour` missed its ceiling of 220 on seeds 1 and 3, with 248 and 231. With all three, seeds 1 to 3 gave 201, 180 and 205.
 The holes are for hidden trucks, so we checked those cases: `yard-edge` had 2.0 to 2.5 s, against 2.1 to 2.5, and `thin-door` 0.26 to 0.39, against 0.24 to 0.35.
 
+The wider windows also redrew `a_liar_that_drips_symbols_...`, and one of its four seeds took 11 s, where it allows 10. On 40 seeds that happened once before the change and twice after it.
+Each lost open request cost the truck a whole patience, so an urgent transfer now waits only half of one. The worst of those 40 seeds then takes 9 s, where it took 13.
+
 ## What is left
 
 We chose these changes while looking at the gate's own seeds, so part of their passing is chance, and `rush-hour` still varies by more than its margin.

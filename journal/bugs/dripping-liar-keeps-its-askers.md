@@ -6,7 +6,7 @@ No script. It was seen in the simulator only.
 - **How it showed.** `muzzle-1mb` took 13.8 s on seed 1, against a target of 11. For 7 s no truck sent a request, and the holder sent no symbol.
 - **Cause.** The liar sent a few genuine symbols, and requests that chose its own label and were not open. Each truck wanted more
   senders, but took those requests for its own, with no deadline. No holder volunteers for a closed request. That rule is in c62db97 too.
-- **Fix.** While an asker wants more senders, closed requests stand for its own for at most a patience.
+- **Fix.** While an asker wants more senders, closed requests stand for its own for at most a patience, or half of one for an urgent transfer.
 - **Test.** `a_liar_that_drips_symbols_...` in `driftcast-core/tests/core/radios/queues.rs`.
 - **What failed.** The test first passed without the fix, since a truck in a small group sends its request with each advert. The liar
   must pose as a crowd too. Never taking a closed request for an open one was quicker here (at most 7.9 s on 20 seeds), but one seed

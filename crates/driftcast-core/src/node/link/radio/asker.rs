@@ -202,7 +202,9 @@ impl Asker {
             // A closed request draws no volunteers, so a sender that drips could keep its askers to itself for ever.
             let is_narrower = !request.is_open && transfer.choice.invites_others(inflow.priority);
             inflow.closed_since = is_narrower.then(|| inflow.closed_since.unwrap_or(now));
-            let is_overdue = inflow.closed_since.is_some_and(|since| now.since(since) > timing.patience_us());
+            // Each open request may be lost, and a revocation should not wait as long for the next.
+            let wait_us = timing.patience_us() / if inflow.priority == Priority::Urgent { 2 } else { 1 };
+            let is_overdue = inflow.closed_since.is_some_and(|since| now.since(since) > wait_us);
             if !is_overdue && transfer.choice.is_renewed_by(&request.senders) {
                 inflow.renewed(now, &timing, request);
             }
