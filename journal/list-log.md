@@ -61,3 +61,20 @@ A crash between a bulk base and the urgent notice after it loses the notice unti
 
 ## Measurements
 
+`cargo bench -p driftcast --bench binaries -- changes` made these in one run, on a quiet EPYC host with ext4, without link-time optimisation. Each server had eight cores, and the list had a million ids.
+
+| | Driftcast | etcd 3.4.16, one member, by gRPC |
+|---|---|---|
+| Durable changes a second from 64 clients | 25,300 | 33,600 |
+| From 256 | 76,200 | 35,600 |
+| From 1,024 | 128,700 | 33,400 |
+
+With few clients the rate is set by the syncs. A client waits for the group before its own and then for its own, so 25,300 a second means a group every 1.3 ms. We sync two growing files, and etcd one whose room is allocated
+beforehand. That is probably why it leads there, and it was not traced. The second copy is what outlives a restore, so it stays. With many clients etcd is at its limit, while one sync of ours serves hundreds.
+
+At 1,000 changes a second, an acknowledgement took 1.2 ms at the median and 10 ms at the 99th percentile. On two machines with SeaweedFS it took 21 and 64 ms, of which up to 20 ms is the gap that makes uploads share a request.
+
+From the acknowledgement to "listed" took 0.12 s at the median, 0.23 s on two cores, and 0.18 s with a bucket. The time of a stamp is a matter of chance, so the worst of 15 on two cores was 1.3 s.
+
+On a host that was loaded several times over, the same benchmark gave 53 ms in a directory, and 3.8 s on two machines, where SeaweedFS had four of the shared cores and the clients fell behind. Its medians to "listed" were 0.8 to 2 s.
+No optimisation was tried, so there is no figure for each part of the design by itself.
