@@ -75,6 +75,8 @@ segments are joined by factors of eight. In the simulator a truck's store then w
 | With the urgent file's backlog ranked as on the way to a revocation | 455 to 546 |
 | With only an eighth of its checkpoint kept as history | 342 to 640 |
 | **With both** | **323 to 438** |
+| With both, and every release signed: sixteen days, and twelve | 323 to 373, and 340 to 484 |
+| With both, hourly, for a million ids during a mass revocation of 100,000 | 345 to 506 |
 
 The shares showed the cause. Once the urgent file has dropped its oldest changes, the beam sends its old steps and its new checkpoint, which have the same ids. The checkpoint got 20% of the beam, and now gets 33%.
 A run of one week would never have shown this.
@@ -91,7 +93,8 @@ hours, which have only 120. Through a gateway, an urgent id costs 364 bytes in t
 - **Processor time for an urgent addition.** A profile shows no work that depends on the list. Over half of the time is in the kernel. Any activation makes six new files (the release, the stream, its
   Merkle cap, two copies of the floor and the notes), removes as many, and syncs eight times. SQLite appends to one open file. Coming near it would take one log for all of a device's small records, in place of the floor's two files. That
   changes what promises 2 and 3 rest on, so I did not try it.
-- **Writes on the day of a fold.** A fold writes the list twice: as the active file, and as the checkpoint that the device keeps for its neighbours. The mean day has 30 MB. Serving the checkpoint from the active file would save 15 MB on that day.
+- **The dearest urgent addition.** In each run of twenty, the most was 49 to 98 kB. I did not trace why.
+- **Writes on the day of a fold.** A fold writes the list twice: as the active file, and as the checkpoint that the device keeps for its neighbours. The mean day has about 28 MB. Serving the checkpoint from the active file would save 15 MB on that day.
 - **The slowest lookups.** A lookup reads one page by a system call, and hashes it. Keeping the list in memory would be quicker, but ten million ids would not fit in 32 MB.
 
 An ordinary text file of sorted ids shares the records, as patch form 12.
