@@ -61,7 +61,7 @@ Cutting every long stream for four times the typical need, as only those with a 
 
 ## `sat-late` stays at 16 s
 
-Its target was 10. The revocation shares one stream with a checkpoint of 100 KB, whose newcomers need three quarters of the beam. A cycle then takes 6 s, and a truck needs both its statement and its anchor.
+Its target was 10. On eight fresh seeds it has a mean of 16.4, where it had 15.2, and single seeds range from 13 to 18 in both. The revocation shares one stream with a checkpoint of 100 KB, whose newcomers need three quarters of the beam. A cycle then takes 6 s, and a truck needs both its statement and its anchor.
 The slowest 1% lose one of them twice. Shorter cycles would cost the newcomers their ten minutes, and no shard can [ride](riders.md) on a stream that has the revocation in it.
 
 So I tried keeping checkpoints of over 64 KB out of the stream, where they could carry riders. These are seeds 1 to 3 of a trial that was not committed:
@@ -73,3 +73,7 @@ So I tried keeping checkpoints of over 64 KB out of the stream, where they could
 | That, and always a shortcut | 50, 51, 50 | 203 |
 
 Apart, one capsule holds all five routine steps too, and trucks wait for those. With a shortcut they leave without them, and lack them at the next revocation.
+
+## `sat-classes` got worse on fresh seeds
+
+Seeds 1 to 3 went from 84, 72 and 88 s to 58, 68 and 78, with the shorter steps. But the fresh seeds 9101 to 9103 went from 61, 95 and 84 to 110, 135 and 93.

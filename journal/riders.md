@@ -51,6 +51,12 @@ With `--junk junk` on four of those seeds, C75 went from 3.91 to 3.53. Riders ga
 After hour 11, on seeds 7001 and 7002, C75 went from 5.09 and 7.05 to 4.32 and 6.63 at first. A trace showed that most frames had no rider. The capsule's share had fallen just under what brought it in 30 s, and
 the other log's symbols were a few bytes shorter than a shard. With 40 s and the largest symbols it was 4.32 and 4.40. I tuned on those two seeds.
 
+Four fresh seeds, with 60 trucks, went from a C75 of 8.06, 6.56, 4.68 and 7.45 to 5.55, 6.16, 4.55 and 4.99. That is a mean of 5.3 from 6.7, and misses the target of 4. Traces of two of them show riders in nearly all
+of the older lanes' frames. But the other classes change a dozen times a day, and a truck that has missed a revocation has often missed such a change too. It cannot mint that carrier's symbols, and has only the plain shards'
+third of the beam. Sending stragglers an older release's stream would help it, but they would have to accept that release too.
+
+The whole of `day-real`, for three hours on the fresh seeds 9101 to 9108, has a C99 of 3.44, 2.99, 3.08, 2.79, 3.71, 3.22, 3.18 and 3.01. The mean is 3.18, where other seeds had 3.80 before. Every promise held.
+
 ## What junk costs
 
 By the `junk_cost` example, in a test build on a busy machine, a signature check took 40 µs. A false rider took 11 µs of a listener that wanted its carrier. It took 24 µs of one that had a carrier of 128 KB,

@@ -35,7 +35,9 @@ The last row flatters the radio a little, since the simulator charged nothing fo
 - **A release's statement went out only once in 10 s.** A listener that lost it could use none of that release's symbols. A new urgent statement is now repeated after one cycle.
 
 With 300 KB the case is still slower than with 1 MB. Its checkpoint of 145 KB really is new for the first half hour, and is small enough to [arrive with the revocation](beam-units.md#what-was-not-as-simple), so it has most of the beam then.
-The gate runs the case with 400 KB, which behaves as the full 1 MB does.
+On seed 1 it takes 134 s, and 98 with 400 KB, whose checkpoint is too long for that. The gate had failed with 300 KB, and now runs 400 KB. The full 1 MB took 142 s before this work, and was not run again.
+
+On the fresh seeds 9101 to 9108, `sat-5min` has a mean of 4.8 s and `sat-1min` of 17.0.
 
 ## Shards that add up across releases were not built
 
