@@ -22,6 +22,17 @@ A push is made on a desk, from that state to the newest. So there is one mechani
 - Each row has its own tries. A sweep only looks for rows that are due.
 - A crowded gateway that cannot push at once says so with two bytes, and the truck's node keeps quiet meanwhile.
 
+## What it gains
+
+[where-the-time-goes.md](where-the-time-goes.md#after-the-gateway-was-rebuilt) has the table, for 250,000 trucks. The parts above were built together, and not measured apart.
+
+- 16 revocations in 3 s cost 81 µs of the gateway for each truck, or about six pushes of one frame, where the aim was two. The second between pushes allows four, and each has several frames.
+- A million level trucks take what they did: 3.4 s and 12.5 µs each. A row grew from 60 bytes to 68, and the peak from 98 MB to 102. The file of rows has since been written shard by shard, which was not measured at that size.
+- A waking crowd first took 34 s and 205 µs a truck, and 8 trucks lacked a revocation after 110 s. It now takes 11.4 s and 100 µs, with none left. Three changes went in together:
+  challenges are rationed only while the processor holds a push up, and not the uplink; a push's frames leave as one segmented datagram; and a queued truck is quiet for 15 s in place of 8. The 8 trucks were not traced.
+- The target of 80 µs is missed. A waking truck sends 10.5 datagrams and gets 12.8, of which the push is six. The rest are the handshake, its retries, and the reports before and after. The kernel has 73% of the time.
+- After a restart the gateway knows no earlier digest or log position, so waking trucks get statements and draw the steps. With 30,000 trucks on a busy machine, that took 21 s in place of 12.
+
 ## Options
 
 Those that lost were weighed on paper, and have no commits.
@@ -39,4 +50,6 @@ Those that lost were weighed on paper, and have no commits.
 - **The digest in an acknowledgement was first believed as it stood.** An old token with a current digest then stopped a later push, which an existing test caught. It now counts only up to its token's state.
 - **The last eight stocks were kept.** A stream in one class then pushed out another class's only one, and its trucks needed links. Superseded stocks now go first.
 - **A request that the rate could not serve got a link.** In a crowd that moved the wait to the node's thread. The guest now asks again.
+- **A keepalive from a newcomer drew its push at once,** before the greeting could state smaller frames. It now waits 50 ms.
+- **Every echo ended a guest's picks.** A truck that is challenged twice echoes twice, and tells its picks once. Only another word ends them now.
 - **The seeded tests were not repeatable,** since rows were spread over shards by a random hash. That hash now follows from the link's secret.

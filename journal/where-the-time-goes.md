@@ -1,7 +1,7 @@
 # Where the time goes
 
 The main job is an urgent revocation to a million connected trucks, from four gateways with four cores each, while 8 MB goes to all of them.
-This is the first account of it, of release 0.2.0, made before any work on the gateway's speed.
+There are two accounts of it: one of release 0.2.0, and [one after the gateway was rebuilt](#after-the-gateway-was-rebuilt).
 
 ## What was run
 
@@ -49,3 +49,39 @@ No truck got a wrong byte or version. Shares of cores are from each thread's cou
 
 The gateway is neither short of cores nor on disk. Its trucks wait for one thread, so the thing to change is how they are coordinated: serve symbols with no link and no state for a transfer,
 push revocations to every guest ahead of bulk, and tell a waiting truck when to ask again. The next account needs light trucks that can fetch bulk, since real nodes cost so much that they hide the gateway.
+
+## After the gateway was rebuilt
+
+Symbols are now [drawn from a stock](stateless-transfers.md), and pushes are [made for each guest](pushes-from-a-chronicle.md). `BENCH day` ran one gateway's share on the same kind of machine, in a build without link-time optimisation:
+240,000 light trucks, 10,000 real nodes and 20 daemons, with 2% loss and round trips of 70 to 350 ms. The four gateways were again not run together.
+Times are seconds from the start of `publish`, or from the first truck's waking. The million is `BENCH million`, with no delay. It and the stream are of c0312674, and the others of 980b2501.
+
+| | Beside 8 MB, 3 rounds | The same on 1 Gbit/s, 3 | With 300,000 junk datagrams a second, 2 | The last of 16 in 3 s, 1 | All wake behind on 1 Gbit/s, 1 | A million level trucks, 3 |
+|---|---|---|---|---|---|---|
+| The limit | 1.5 | 1.9 | 1.5 | 1.3 | 10.6 | 1.8 |
+| Half of the light trucks | 0.7 to 0.9 | 1.1 to 1.7 | 0.9 to 1.4 | 1.0 | 6.2 | 1.8, 1.9, 4.0 |
+| 90% | 1.0 to 1.1 | 1.6 to 2.2 | 1.5 to 1.9 | 1.4 | 10.3 | 3.0, 3.1, 5.5 |
+| **99%** | **1.8 to 1.9** | **2.1 to 2.7** | **2.0 to 2.4** | **2.2** | **11.4** | **3.4, 3.4, 5.8** |
+| The last | 6 to 10 | 6 to 7 | 6.5 | 6.4 | 42 | 8 to 14 |
+| Real nodes: half, 99% | 2.2, 4.1 | 2.0, 3.2 | 2.0, 3.6 | 11, 26 | 8.2, 14.9 | 1.9, 3.5 |
+| Up to 90%, of four cores: computing | 0.9 to 1.0 | 0.4 to 0.6 | 1.3 to 1.4 | 0.8 | 0.6 | 0.5 to 0.8 |
+| In the kernel | 2.0 to 2.3 | 1.1 to 1.4 | 2.4 to 2.5 | 3.0 | 1.6 | 1.7 to 2.6 |
+| Of both, the node's thread | 0.00 | 0.00 | 0.22 | 0.01 | 0.09 | 0.00 |
+| Ready, but waiting for a core | 0.1 at most | 0.1 to 0.2 | 0.6 | 0.0 | 0.3 | 0.0 |
+| Looks that found a thread on disk | 3 of 328 | 3 of 617 | 0 of 414 | 0 of 189 | 0 of 1,642 | 4 of 1,503 |
+| The load's 28 cores in use | 16 to 18 | 12 to 16 | 19 to 21 | 21 | 19 | 12 to 17 |
+
+The rest of the four cores was idle, waiting for `publish` or for the uplink. In the million's slow round every percentile was 2.3 s later, and the host took processor time from the machine during that run.
+
+**The limits.** With 2% loss, 99% cannot be reached without repeating a push. So the limit is 0.2 s to publish, half of one pass through the trucks, a second until the repeat, and 0.1 s for it to arrive.
+A pass takes 0.4 s at the kernel's 6.4 µs a truck on four cores, and 1.2 s at 1 Gbit/s. The stream has quick stamps. The second is a choice: a cellular radio can take that long to wake, and a shorter gap would make trucks pay twice.
+Waking is 4,930 bytes a truck at 1 Gbit/s, and three round trips. The gateway sent 5,150. The million's limit is as above.
+
+**Why the last were last.** The light trucks' tail fits the repeats: at 2% loss a few of 250,000 lose three pushes in a row, and the call at 4 s brings them in. That was not traced truck by truck.
+The waking crowd overflowed the gateway's sockets by 267,000 datagrams, and a truck that is not let in tries ever less often. A second run had not finished after 45 s, when it was cut off.
+The real nodes are set by the load. Their 16 threads apply every step for 10,000 nodes, while the gateway sends them the same frames as the light trucks.
+
+**Not measured well.** The scene with all troubles together ran once at full size, at c0312674, with the host short of processor time and the real nodes not yet at low priority. Its 20 revocations took the light trucks 1.6 to 27 s, with a median of 6.3,
+and its waves of waking trucks 10 to 41 s. With 10,000 trucks on the later code, they took 0.4 to 1.9 s, and 2 to 15 s. It needs another run at full size.
+
+**What stands in the way.** Two thirds of the gateway's time is the kernel's, and the node's thread is idle. The repeat's second is most of a revocation's time. For bundles, the uplink is the limit.
