@@ -100,6 +100,8 @@ impl Relay {
     }
 
     pub fn run(mut self) -> Result<()> {
+        // The code for starting would otherwise add to the peak of a first large fetch.
+        sys::release_code();
         let mut woken = Woken::default();
         while !self.waiter.must_stop() {
             let now = self.clock.now();
