@@ -17,19 +17,25 @@ struct Nginx {
     _process: Process,
 }
 
+/// Sets a command's wall clock off by `offset`. The program `faketime` would fail if a killed process with its id had left a semaphore.
+fn fake_time<'a>(command: &'a mut Command, offset: &str) -> &'a mut Command {
+    let library = format!("/usr/lib/{}-linux-gnu/faketime/libfaketimeMT.so.1", std::env::consts::ARCH);
+    command.env("LD_PRELOAD", library).env("FAKETIME", offset).env("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+}
+
 impl Nginx {
     /// Its certificate was made `age` ago, for 90 days. `location` is what it does with a request.
     fn start(fleet: &Fleet, age: &str, location: &str) -> Self {
         let at = address();
         let dir = fleet.path(format!("nginx-{}", at.port()));
         fs::create_dir(&dir).unwrap();
-        let new = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes";
+        let new = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes";
         let names = format!("-addext basicConstraints=CA:FALSE -addext subjectAltName=IP:{}", at.ip());
         for words in [
             format!("{new} -days 9000 -subj /CN=root -keyout ca.key -out ca.pem"),
             format!("{new} -days 90 -subj /CN=mirror {names} -CA ca.pem -CAkey ca.key -keyout key.pem -out own.pem"),
         ] {
-            succeeds(Command::new("faketime").args(["-f", age]).args(words.split(' ')).current_dir(&dir));
+            succeeds(fake_time(Command::new("openssl").args(words.split(' ')).current_dir(&dir), age));
         }
         let temporary =
             ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map(|kind| format!("{kind}_temp_path tmp;"));
@@ -129,9 +135,7 @@ fn a_truck_whose_clock_is_years_out_gets_its_revocation() {
     let nginx = Nginx::of_files(&rig, "+0");
     for error_s in [-40 * YEAR_S, 5 * YEAR_S] {
         let truck = Truck::start(rig.fleet.device(&format!("truck{error_s}")), &[&nginx.link("1s")], |command| {
-            let library = format!("/usr/lib/{}-linux-gnu/faketime/libfaketimeMT.so.1", std::env::consts::ARCH);
-            command.env("LD_PRELOAD", library).env("FAKETIME", format!("{error_s:+}"));
-            command.env("FAKETIME_DONT_FAKE_MONOTONIC", "1");
+            fake_time(command, &format!("{error_s:+}"));
         });
         truck.device.wait_for("list", b"deny 17");
         // To a clock that is ahead, the mirror looks as one does that has stopped.
