@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftcast_format::statement::Trust;
+use driftcast_format::statement::{Release, Trust};
 use driftcast_format::storage::Recovered;
 
 use crate::cache::read_cache;
@@ -23,6 +23,9 @@ pub struct Inspection {
     /// What a node would start from. `active` lists only bundles that a program can read right
     /// now: a class in the floor that is missing from it is recovering.
     pub state: Recovered,
+    /// The earlier releases whose bundles programs still read, where an activation was cut short. They are not in `active`,
+    /// since a power cut may have undone the rename after the newer version was reported.
+    pub still_read: Vec<Release>,
     /// What counts against the cap.
     pub used_bytes: u64,
     /// Why the floor gives only minimums, although it is there.
@@ -77,7 +80,16 @@ fn read(disk: &dyn Disk, paths: &Paths, is_running: bool, pause: &mut dyn FnMut(
         }
         let (cache, _) = read_cache(disk, paths, trust, &floor, &files, &Patience::default());
         let mut state = Recovered { active, ..cache };
+        let cut_short = absent.iter().filter(|next| staged(paths.staged(&next.class)));
+        let still_read = cut_short.filter_map(|next| still_read(disk, paths, &state.releases, next)).collect();
         absent.into_iter().for_each(|release| add_release(&mut state, release.general()));
-        return Ok(Inspection { state, used_bytes, disbelief });
+        return Ok(Inspection { state, still_read, used_bytes, disbelief });
     }
+}
+
+fn still_read(disk: &dyn Disk, paths: &Paths, cached: &[Release], next: &Release) -> Option<Release> {
+    let all = cached.iter().flat_map(|release| release.staged().into_iter().chain([release]));
+    let earlier =
+        all.filter(|it| it.class == next.class && it.version < next.version && !it.retires && next.follows(it));
+    earlier.filter(|it| holds(disk, &paths.active(&it.class), it)).max_by_key(|it| it.version).cloned()
 }

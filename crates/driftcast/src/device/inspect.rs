@@ -59,6 +59,11 @@ fn from_disk(place: &Place, daemon: DaemonState) -> Result<Report> {
     let floor_trouble =
         found.disbelief.map(|disbelief| disbelief.explain(&paths)).or_else(|| blind_spot(&RealDisk, &paths));
     let mut report = Report { storage_used_bytes: found.used_bytes, floor_trouble, ..Report::of(&node, now, daemon) };
+    for release in found.still_read {
+        if let Some(class) = report.status.classes.get_mut(&release.class) {
+            class.missing_urgent_version.take_if(|urgent| *urgent <= release.urgent);
+        }
+    }
     if let Some(free_bytes) = RealDisk.free_bytes(&paths.data).filter(|_| daemon != DaemonState::Running) {
         note_full_disk(&mut report.status, &node, free_bytes);
     }
