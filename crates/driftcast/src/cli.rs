@@ -13,7 +13,9 @@ use tracing_subscriber::prelude::*;
 use crate::config::Rereader;
 pub use crate::secrets::without_secrets;
 pub use crate::terminal::{printable, tell};
-use crate::{config, device, fleet, issuer, list, manual, process};
+use crate::{config, device, list, manual, process};
+#[cfg(feature = "issuer")]
+use crate::{fleet, issuer};
 
 /// Delivers signed policy bundles to rarely connected devices over any link.
 #[derive(Debug, Parser)]
@@ -32,9 +34,11 @@ pub struct Cli {
 }
 
 #[derive(Debug, Subcommand)]
+#[allow(clippy::large_enum_variant, reason = "there is one, and its variants depend on the features")]
 enum Command {
     /// Make keys, publish bundles and send them
     #[command(subcommand)]
+    #[cfg(feature = "issuer")]
     Issuer(issuer::Command),
     /// Enrol, run and inspect a device
     #[command(subcommand)]
@@ -44,13 +48,17 @@ enum Command {
     List(list::Command),
     /// Make the key that several approvers share; needs no issuer directory and no network
     #[command(subcommand)]
+    #[cfg(feature = "issuer")]
     Panel(issuer::PanelCommand),
     /// Show a proposed release with its change, and approve it; needs no issuer directory and no network
+    #[cfg(feature = "issuer")]
     Approve(issuer::ApproveArgs),
     /// See how far releases have got
     #[command(subcommand)]
+    #[cfg(feature = "issuer")]
     Fleet(fleet::Command),
     /// Check an exported log offline; fails on a line that is missing, altered or out of order
+    #[cfg(feature = "issuer")]
     Audit(issuer::AuditArgs),
     /// Print a shell's completion script
     Completions {
@@ -70,6 +78,7 @@ fn is_daemon(matches: &ArgMatches) -> bool {
 
 /// Runs the command that the process's arguments name.
 pub fn main() -> anyhow::Result<ExitCode> {
+    #[cfg(feature = "issuer")]
     LazyLock::force(&process::BEGAN);
     let args: Vec<_> = std::env::args_os().collect();
     if config::lenient(Cli::command()).try_get_matches_from(&args).is_ok_and(|typed| is_daemon(&typed)) {
@@ -101,12 +110,17 @@ pub fn main() -> anyhow::Result<ExitCode> {
         .with(filter_fn(move |it| cli.log >= LevelFilter::DEBUG || !it.target().starts_with("object_store")))
         .init();
     match cli.command {
+        #[cfg(feature = "issuer")]
         Command::Issuer(command) => command.run(Rereader(Cli::command)),
         Command::Device(command) => command.run(Rereader(Cli::command)),
         Command::List(command) => command.run(),
+        #[cfg(feature = "issuer")]
         Command::Panel(command) => command.run(),
+        #[cfg(feature = "issuer")]
         Command::Approve(args) => args.run(),
+        #[cfg(feature = "issuer")]
         Command::Fleet(command) => command.run(),
+        #[cfg(feature = "issuer")]
         Command::Audit(args) => args.run().map(|()| ExitCode::SUCCESS),
         Command::Completions { shell } => manual::print_completions(shell),
         Command::Manual { dir } => manual::write_pages(&dir),

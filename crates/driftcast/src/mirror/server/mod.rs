@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use driftcast_core::Bytes;
 use driftcast_core::mirror::Head;
-use driftcast_issuer::store::Stamp;
+use driftcast_store::disk::Stamp;
 use driftcast_store::locked;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use driftcast_archive::opa::GZIP_START;
 use driftcast_core::ClassName;
-use driftcast_issuer::guard::opa::GZIP_START;
 use flate2::{Compression, bufread::GzEncoder};
 use headers::{ETag, HeaderMapExt, IfNoneMatch};
 use hyper::{HeaderMap, StatusCode};

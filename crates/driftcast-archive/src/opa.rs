@@ -8,8 +8,7 @@ use driftcast_format::statement::OpaClass;
 use flate2::bufread::MultiGzDecoder;
 use serde::de::{DeserializeOwned, Deserializer, Error, IgnoredAny, MapAccess, Unexpected, Visitor};
 
-use crate::publish::guard::containers::MAX_UNPACKED_BYTES;
-use crate::publish::guard::tarball;
+use crate::{MAX_UNPACKED_BYTES, tarball};
 
 /// The magic number, and the only compression method that gzip has.
 pub const GZIP_START: [u8; 3] = [0x1f, 0x8b, 8];
