@@ -252,12 +252,12 @@ pub enum IssuerError {
     Unsealed,
     #[error(
         "a revocation of keys waits in {}, and this root would cancel it. Have that one signed and accepted, or run \
-         `driftcast issuer revoke` again. Only if no key was stolen, delete {}", all_of(.0), all_of(.0)
+         `driftcast issuer revoke` again. Only if no key was stolen, run `driftcast issuer abandon`", all_of(.0)
     )]
     RevocationWaits(Vec<PathBuf>),
     #[error(
-        "a revocation of keys waits, and this one would replace it and do less. Run `driftcast issuer revoke` with \
-         {flags} too. Only if that was a mistake, delete {}",
+        "a revocation of keys waits in {}, and this one would replace it and do less. Run `driftcast issuer revoke` with \
+         {flags} too. Only if that was a mistake, run `driftcast issuer abandon`",
         all_of(paths)
     )]
     RevokesLess { paths: Vec<PathBuf>, flags: String },
@@ -266,6 +266,13 @@ pub enum IssuerError {
          and accepted there, or run `driftcast issuer revoke`, which takes every option of `rotate`"
     )]
     RevocationAnnounced,
+    #[error(
+        "another machine of this bucket has proposed a revocation of keys. Abandon it on that machine, or run \
+         `driftcast issuer revoke` if that machine is lost"
+    )]
+    OthersRevocation,
+    #[error("no revocation of keys is waiting")]
+    NoRevocationWaits,
     #[error(
         "an earlier program left a root in {}, which does not say whether it is a revocation of keys. If a key was \
          stolen, run `driftcast issuer revoke`. Otherwise have that root signed and accepted, or delete the file", .0.display()

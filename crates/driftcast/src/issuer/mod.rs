@@ -76,6 +76,8 @@ pub enum Command {
     Sign(roots::SignArgs),
     /// Put a proposed root into force, once enough holders have signed it
     Accept(roots::AcceptArgs),
+    /// Give up a revocation of keys that waits for signatures, after a false alarm
+    Abandon(roots::AbandonArgs),
     /// Make an issuer directory for an existing fleet, from its trust.json and keys
     Join(init::JoinArgs),
     /// Move the issuer's state to a bucket, so that other machines can join it
@@ -106,6 +108,7 @@ impl Command {
             Self::Keygen(args) => args.run(),
             Self::Sign(args) => args.run(),
             Self::Accept(args) => args.run(),
+            Self::Abandon(args) => args.run(),
             Self::Join(args) => args.run(),
             Self::Move(args) => args.run(),
             Self::Dismiss(args) => args.run(),

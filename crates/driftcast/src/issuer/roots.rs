@@ -357,6 +357,19 @@ impl AcceptArgs {
     }
 }
 
+#[derive(Debug, Args)]
+pub struct AbandonArgs {
+    #[command(flatten)]
+    place: super::Place,
+}
+
+impl AbandonArgs {
+    pub fn run(self) -> Result<()> {
+        self.place.open()?.abandon_revocation()?;
+        super::print_done("the revocation is given up", "gave up the revocation; the keys in force stay as they are")
+    }
+}
+
 fn put_in_force(issuer: &Issuer, proposal: &Proposal, unheard: bool) -> Result<Rotation> {
     Ok(if unheard { issuer.accept_unheard(proposal) } else { issuer.accept(proposal) }?)
 }
