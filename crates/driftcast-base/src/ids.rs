@@ -1,10 +1,12 @@
 //! The small value types that name things and tell the time.
 
-use std::collections::BTreeSet;
-use std::fmt;
-use std::ops::Add;
-use std::str::FromStr;
-use std::sync::Arc;
+use alloc::collections::BTreeSet;
+use alloc::format;
+use alloc::string::String;
+use alloc::sync::Arc;
+use core::fmt;
+use core::ops::Add;
+use core::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 

@@ -12,7 +12,7 @@ pub use super::class::Class;
 use super::clock::Clock;
 use super::dates::Dates;
 use super::delegates::Delegates;
-use crate::statement::{Head, Heartbeat, Kind, Release, ReleaseLead, Statement, StatementError, Trust};
+use crate::statement::{Checked, Head, Heartbeat, Kind, Release, ReleaseLead, Statement, StatementError, Trust};
 use crate::storage::Floor;
 use crate::wire::Awaited;
 use crate::{ClassId, ClassName, MAX_CLASSES, Timestamp, Uptime, Version, encoding, hash};
@@ -194,9 +194,8 @@ impl Catalog {
         listing.is_some_and(|listing| listing.disputes(release.general_body()))
     }
 
-    /// Takes a statement as its class's [rival](Class::rival), or returns `None` if its head shows it to be none. The
-    /// head's signature must have been checked.
-    pub fn take_rival(&mut self, statement: &Statement) -> Option<Result<Release, StatementError>> {
+    /// Takes a statement as its class's [rival](Class::rival), or returns `None` if its head shows it to be none.
+    pub fn take_rival(&mut self, statement: &Checked) -> Option<Result<Release, StatementError>> {
         let head = statement.head();
         let lead = ReleaseLead::peek(&head).filter(|_| head.kind == Kind::Release)?;
         let class = self.classes.get_mut(&ClassId::of(lead.class)).filter(|class| class.may_be_rival(&head, lead))?;

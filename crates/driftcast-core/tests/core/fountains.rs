@@ -97,7 +97,7 @@ pub fn is_fountains(frame: &[u8]) -> bool {
 fn edition_in(frame: &[u8]) -> Option<Edition> {
     let Some(Part::Head(head)) = wire::parts(frame).next() else { return None };
     Head::parse(head).ok().filter(|head| head.kind == Kind::Description)?;
-    Some(*Description::open(&vec![head.to_vec().into()].try_into().unwrap()).unwrap())
+    Some(Description::unverified(&vec![head.to_vec().into()].try_into().unwrap()).unwrap())
 }
 
 pub fn play(truck: &mut Device, frames: &[Vec<u8>], loss: f64) {
@@ -242,7 +242,8 @@ fn replayed_descriptions_buy_one_check_each_and_displace_no_progress() {
     let symbol = frames.iter().rfind(|frame| edition_in(frame).is_none()).unwrap();
     let replay = |age: u8| {
         let old = Edition { version: Version(current.version.0 - u64::from(age)), root: [age; 12], ..current };
-        let description = wire::fountain::description_frame(&Description::open(&uplink.sign(&old)).unwrap());
+        let signed = uplink.signer.trust.check(uplink.sign(&old)).unwrap();
+        let description = wire::fountain::description_frame(&Description::open(&signed).unwrap());
         [description, [&symbol[..4], &old.tag(), &symbol[6..]].concat()]
     };
     let replays: Vec<_> = (1..=100).rev().flat_map(replay).collect();

@@ -1,6 +1,6 @@
 //! How a payload's length and symbol size determine its blocks and its tree, and which symbol size to choose.
 
-use std::ops::Range;
+use core::ops::Range;
 
 use super::{CODEC_LINEAR, NODE_BYTES};
 use crate::{MIN_MTU, encoding};

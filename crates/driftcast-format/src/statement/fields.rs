@@ -3,7 +3,8 @@
 //! A field is `id:uint bytes`, and ids rise. As with X.509 extensions, a reader skips an optional field that it does not
 //! know, and refuses the statement if it does not know a critical one. Odd ids are critical.
 
-use std::collections::BTreeMap;
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
@@ -30,7 +31,8 @@ impl Fields {
 
     /// Takes out a field that this program knows.
     pub fn take<T: for<'a> Deserialize<'a>>(&mut self, id: u32) -> Result<Option<T>, StatementError> {
-        self.0.remove(&id).map(|value| encoding::decode(&value).ok_or(StatementError::Malformed)).transpose()
+        let read = |mut bytes: &[u8]| encoding::take_sparingly(&mut bytes).filter(|_| bytes.is_empty());
+        self.0.remove(&id).map(|value| read(&value).ok_or(StatementError::Malformed)).transpose()
     }
 
     /// Call it once every known field has been taken.

@@ -1,11 +1,14 @@
 //! A heartbeat: at this time, these were the newest versions. It supersedes nothing.
 
-use std::ops::Deref;
-use std::sync::Arc;
+use alloc::format;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+use core::ops::Deref;
 
 use super::fields::Fields;
 use super::{
-    Head, Kind, ReleaseBody, ReleaseKey, RootBody, SecretKey, Statement, StatementError, Trust, Unstamped, require,
+    Checked, Head, Kind, ReleaseBody, ReleaseKey, RootBody, SecretKey, Statement, StatementError, Trust, Unstamped,
+    require,
 };
 use crate::{ClassId, ClassName, MAX_CLASSES, Timestamp, Version, encoding};
 
@@ -151,14 +154,14 @@ impl HeartbeatBody {
         let (counter, time): (Version, Timestamp) = encoding::take(bytes)?;
         let newest = if format == 1 {
             let listing = |(class, version)| Listing { content: None, ..Listing::announcing(class, version) };
-            encoding::take::<Vec<_>>(bytes)?.into_iter().map(listing).collect()
+            encoding::take_sparingly::<Vec<_>>(bytes)?.into_iter().map(listing).collect()
         } else {
             let version = |back: i64| Version(counter.0.wrapping_sub(back as u64));
             let listing = |(class, back, content): Signed| Listing {
                 content: Some(content),
                 ..Listing::announcing(class, version(back))
             };
-            encoding::take::<Vec<_>>(bytes)?.into_iter().map(listing).collect()
+            encoding::take_sparingly::<Vec<_>>(bytes)?.into_iter().map(listing).collect()
         };
         Some(Self { counter, time, newest })
     }
@@ -223,9 +226,9 @@ impl Unstamped {
 pub struct Heartbeat(Arc<(HeartbeatBody, Statement, bool)>);
 
 impl Heartbeat {
-    /// `statement`'s head must have passed [`Trust::check_head`].
-    #[doc(hidden)]
-    pub fn open(statement: &Statement) -> Result<Self, StatementError> {
+    /// Reads a heartbeat, and checks that it is valid.
+    pub fn open(statement: &Checked) -> Result<Self, StatementError> {
+        statement.head().expect_kind(Kind::Heartbeat)?;
         let (format, bytes) = (statement.head().format, statement.body());
         let mut rest = &bytes[..];
         let mut body = HeartbeatBody::take(format, &mut rest).ok_or(StatementError::Malformed)?;
@@ -240,7 +243,7 @@ impl Heartbeat {
         }
         fields.refuse_critical()?;
         body.validate()?;
-        Ok(Self(Arc::new((body, statement.clone(), is_shared))))
+        Ok(Self(Arc::new((body, Statement::clone(statement), is_shared))))
     }
 
     /// The delegated key that a heartbeat's head names. Signer 0 is the heartbeat key, and the release keys follow it.

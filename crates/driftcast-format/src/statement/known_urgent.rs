@@ -5,7 +5,8 @@
 //! is cut off uses odd ones of its own. So a version shows its *lane*, and each revocation in a lane knew of those before
 //! it. See `journal/given-up-revocations.md`.
 
-use std::cmp::Reverse;
+use alloc::vec::Vec;
+use core::cmp::Reverse;
 
 use crate::Version;
 

@@ -1,6 +1,8 @@
 //! A key that a root lets sign releases: for which classes, and who holds it.
 
-use std::collections::BTreeSet;
+use alloc::collections::BTreeSet;
+use alloc::string::String;
+use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 

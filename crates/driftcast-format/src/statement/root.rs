@@ -1,6 +1,7 @@
 //! A root: the keys of one epoch, endorsed by a threshold of the old root keys and of the new.
 
-use std::collections::BTreeSet;
+use alloc::collections::BTreeSet;
+use alloc::vec::Vec;
 
 use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
@@ -161,7 +162,7 @@ impl RootDraft {
         let (head, body) = (statement.head(), statement.body());
         let mut tail = &body[..];
         let draft: Self =
-            encoding::take(&mut tail).filter(|_| head.kind == Kind::Root).ok_or(StatementError::Malformed)?;
+            encoding::take_sparingly(&mut tail).filter(|_| head.kind == Kind::Root).ok_or(StatementError::Malformed)?;
         draft.read_fields(head.format, tail)
     }
 

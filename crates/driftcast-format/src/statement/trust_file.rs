@@ -1,6 +1,8 @@
 //! The file that enrols a device: the fleet's roots, and the newest releases when it was written.
 
-use std::collections::BTreeSet;
+use alloc::collections::BTreeSet;
+use alloc::string::{String, ToString};
+use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
@@ -35,18 +37,47 @@ pub enum TrustFileError {
     WrongFleet,
 }
 
+/// `T` is a statement in hexadecimal, which a small device does not copy out of the text.
 #[derive(Serialize, Deserialize)]
-struct Json {
+#[serde(bound(deserialize = "T: Deserialize<'de>"))]
+pub(super) struct Json<T> {
     format: u32,
     fleet: String,
-    roots: Vec<String>,
+    pub roots: Vec<T>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    newest: Vec<String>,
+    newest: Vec<T>,
     /// They have a key of their own, since 0.2.0 refuses the whole file if it cannot read a release in `newest`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    newest_of_lists: Vec<String>,
+    newest_of_lists: Vec<T>,
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     revocations: BTreeSet<u32>,
+}
+
+impl<'a, T: Deserialize<'a> + AsRef<str>> Json<T> {
+    pub fn parse(text: &'a str) -> Result<Self, TrustFileError> {
+        #[derive(Deserialize)]
+        struct Format {
+            format: u32,
+        }
+        let text = text.trim_start_matches('\u{feff}');
+        let Format { format } = serde_json::from_str(text)?;
+        if format != FORMAT {
+            return Err(TrustFileError::UnknownFormat(format));
+        }
+        Ok(serde_json::from_str(text)?)
+    }
+
+    pub fn check_fleet(&self, trust: &Trust) -> Result<(), TrustFileError> {
+        if trust.fleet().to_string() == self.fleet { Ok(()) } else { Err(TrustFileError::WrongFleet) }
+    }
+
+    pub fn releases(&self) -> impl Iterator<Item = Result<Statement, StatementError>> {
+        self.newest.iter().chain(&self.newest_of_lists).map(statement)
+    }
+}
+
+pub(super) fn statement(text: &impl AsRef<str>) -> Result<Statement, StatementError> {
+    Statement::from_bytes(&hex::decode(text.as_ref()).map_err(|_| StatementError::Malformed)?)
 }
 
 impl TrustFile {
@@ -65,7 +96,7 @@ impl TrustFile {
     /// The file's text.
     pub fn to_json(&self) -> String {
         let in_hex = |statement: &Statement| hex::encode(statement.to_bytes());
-        let releases = |are_lists: bool| {
+        let releases = |are_lists: bool| -> Vec<String> {
             self.newest.iter().filter(|it| it.is_list == are_lists).map(Release::statement).map(in_hex).collect()
         };
         let json = Json {
@@ -81,28 +112,11 @@ impl TrustFile {
 
     /// Verifies every root and release in the text.
     pub fn from_json(text: &str) -> Result<Self, TrustFileError> {
-        #[derive(Deserialize)]
-        struct Format {
-            format: u32,
-        }
-        let text = text.trim_start_matches('\u{feff}');
-        let Format { format } = serde_json::from_str(text)?;
-        if format != FORMAT {
-            return Err(TrustFileError::UnknownFormat(format));
-        }
-        let json: Json = serde_json::from_str(text)?;
-        let parse = |text: &String| Statement::from_bytes(&hex::decode(text).map_err(|_| StatementError::Malformed)?);
-        let roots = json.roots.iter().map(parse).collect::<Result<Vec<_>, _>>();
+        let json = Json::<String>::parse(text)?;
+        let roots = json.roots.iter().map(statement).collect::<Result<Vec<_>, _>>();
         let trust = roots.and_then(Trust::from_roots).map_err(TrustFileError::Root)?;
-        if trust.fleet().to_string() != json.fleet {
-            return Err(TrustFileError::WrongFleet);
-        }
-        let newest = json
-            .newest
-            .iter()
-            .chain(&json.newest_of_lists)
-            .map(|text| trust.verify_release(&parse(text)?))
-            .collect::<Result<_, _>>();
+        json.check_fleet(&trust)?;
+        let newest = json.releases().map(|it| trust.verify_release(&it?)).collect::<Result<_, _>>();
         let revocations = json.revocations.into_iter().filter(|epoch| (2..=trust.epoch()).contains(epoch)).collect();
         Ok(Self { newest: newest.map_err(TrustFileError::Release)?, trust, revocations })
     }
@@ -110,7 +124,7 @@ impl TrustFile {
 
 impl From<Trust> for TrustFile {
     fn from(mut trust: Trust) -> Self {
-        Self { newest: std::mem::take(&mut trust.listed), trust, revocations: BTreeSet::new() }
+        Self { newest: core::mem::take(&mut trust.listed), trust, revocations: BTreeSet::new() }
     }
 }
 

@@ -6,15 +6,15 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use driftcast_base::{Blob, MAX_BUNDLE_BYTES, encoding, hash};
+use driftcast_base::{Blob, MAX_BUNDLE_BYTES, hash};
 use sha2::{Digest, Sha256};
 
+use super::ListError;
 use super::changes::{Changes, Entry, Stream};
 use super::id::{Key, Keys};
+pub(super) use super::records::Header;
 use super::run::{Cursor, Head, MAX_KEY_BYTES};
-use super::{ListError, take};
 
-const MAGIC: &[u8] = b"driftcast list\n";
 /// A page has about this many bytes, which are read and hashed in a microsecond, and a number of keys within these limits.
 const PAGE_BYTES: u32 = 800;
 const PAGE_KEYS: [u32; 2] = [16, 200];
@@ -23,23 +23,6 @@ const MAX_PAGE_BYTES: usize = PAGE_KEYS[1] as usize * MAX_KEY_BYTES;
 const WINDOW_BYTES: u64 = 128 * 1024;
 /// The memory that a file's changes may take on a device. An issuer folds long before that.
 pub(super) const MAX_CHANGES_BYTES: usize = 64 << 20;
-
-/// What follows the magic line.
-#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
-pub(super) struct Header {
-    /// In an urgent file, the lowest mark of a base that has every urgent addition which this file has dropped.
-    pub needs: u64,
-    /// The mark at the end of the sorted part.
-    pub mark: u64,
-    /// How many runs the sorted part has.
-    pub runs: u32,
-}
-
-impl Header {
-    pub fn encode(self) -> Vec<u8> {
-        [MAGIC, &encoding::encode(&self)].concat()
-    }
-}
 
 /// A list's base or its urgent file. It holds about a twentieth of its sorted part in memory, and all the later changes.
 #[derive(Clone)]
@@ -105,10 +88,7 @@ impl ListFile {
             return Err(ListError::NotAList);
         }
         let mut scan = Scan { rest: blob.clone(), window: Bytes::new(), offset: 0, hasher: Sha256::new() };
-        let (header, _): (Header, _) = scan.next(|bytes| {
-            *bytes = bytes.strip_prefix(MAGIC).ok_or(ListError::NotAList)?;
-            take(bytes)
-        })?;
+        let (header, _) = scan.next(Header::read)?;
         let (mut sorted, mut count) = (Sorted::default(), 0);
         for _ in 0..header.runs {
             count = sorted.scan_run(&mut scan, count)?;

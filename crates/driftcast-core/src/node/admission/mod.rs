@@ -24,8 +24,8 @@ use super::timers::Timer;
 use super::{Config, Event, LinkId, witnesses};
 use crate::parcel::{Candidate, OpenParcel};
 use crate::statement::{
-    Assembly, Description, Head, Heartbeat, Kind, Release, ReleaseBody, ReleaseLead, Statement, StatementError, Trust,
-    meets,
+    Assembly, Checked, Description, Head, Heartbeat, Kind, Release, ReleaseBody, ReleaseLead, Statement,
+    StatementError, Trust, meets,
 };
 use crate::{ClassId, Uptime, Version};
 
@@ -162,9 +162,9 @@ impl Admission {
 
     fn check(&mut self, cx: &mut Context<'_>, now: Uptime, head: &Head<'_>, mark: Mark) -> ControlFlow<()> {
         self.limiter.charge(now, 1);
-        match cx.check_signature(head) {
-            Ok(()) if head.has_more() => self.assemblies.insert(head, &mut cx.agenda.counters.refused),
-            Ok(()) => self.finish_assembly(cx, now, Assembly::new(head)),
+        match cx.check_signature(|trust| trust.check_head(head)) {
+            Ok(begun) if head.has_more() => self.assemblies.insert(head, begun, &mut cx.agenda.counters.refused),
+            Ok(whole) => self.finish_assembly(cx, now, whole),
             Err(_) => {
                 self.limiter.remember_bad(mark, Flaw::Signature, &mut cx.agenda.counters.refused);
                 self.objections.show_roots(now, cx.agenda);
@@ -175,7 +175,7 @@ impl Admission {
     }
 
     /// The end of step 5. Others may have been accepted while its pieces came in, so it is screened again.
-    fn finish_assembly(&mut self, cx: &mut Context<'_>, now: Uptime, whole: Assembly) {
+    fn finish_assembly(&mut self, cx: &mut Context<'_>, now: Uptime, whole: Assembly<Checked>) {
         if let Some(statement) = whole.finish()
             && let Ok(mark) = self.screen(cx, now, &statement.head())
             && self.accept(cx, now, statement).is_err()
@@ -184,8 +184,8 @@ impl Admission {
         }
     }
 
-    /// Steps 6 and 7, for a statement that is news and whose head's signature is right.
-    fn accept(&mut self, cx: &mut Context<'_>, now: Uptime, statement: Statement) -> Result<(), StatementError> {
+    /// Steps 6 and 7, for a statement that is news.
+    fn accept(&mut self, cx: &mut Context<'_>, now: Uptime, statement: Checked) -> Result<(), StatementError> {
         if let Some(outcome) = cx.catalog.take_rival(&statement) {
             let release = outcome?;
             if cx.catalog.disputed_rivals().any(|rival| *rival == release) {
@@ -228,7 +228,7 @@ impl Admission {
             return Ok(());
         }
         match statement.head().kind {
-            Kind::Root => self.accept_root(cx, now, statement.clone()),
+            Kind::Root => self.accept_root(cx, now, statement.clone().into()),
             Kind::Release => self.accept_release(cx, now, &statement),
             // It is no news to any link: only a beam that mints its edition passes it on.
             Kind::Description => {
@@ -273,7 +273,7 @@ impl Admission {
             self.objections.show_left_behind(cx.catalog, now, cx.agenda);
             self.objections.show_displaced(cx.catalog, now, cx.agenda);
         }
-        cx.agenda.news.get_or_insert_default().statements.push(statement);
+        cx.agenda.news.get_or_insert_default().statements.push(statement.into());
         Ok(())
     }
 
@@ -297,12 +297,7 @@ impl Admission {
         Ok(())
     }
 
-    fn accept_release(
-        &mut self,
-        cx: &mut Context<'_>,
-        now: Uptime,
-        statement: &Statement,
-    ) -> Result<(), StatementError> {
+    fn accept_release(&mut self, cx: &mut Context<'_>, now: Uptime, statement: &Checked) -> Result<(), StatementError> {
         let release = Release::open(&cx.catalog.trust, statement)?;
         let is_live = cx.catalog.classes.get(&release.class.id()).is_some_and(|class| class.is_live());
         if !is_live && !ends_class(&release) && !cx.catalog.has_room() {
@@ -404,7 +399,7 @@ impl Admission {
     }
 
     fn import_screened(&mut self, cx: &mut Context<'_>, now: Uptime, statement: Statement) -> Result<(), Dropped> {
-        cx.check_signature(&statement.head())?;
+        let statement = cx.check_signature(|trust| trust.check(statement))?;
         self.accept(cx, now, statement)
             .map_err(|error| if error == NO_RIVAL { Dropped::NotNewer } else { error.into() })
     }
@@ -464,9 +459,12 @@ impl Context<'_> {
     }
 
     /// Step 4.
-    fn check_signature(&mut self, head: &Head<'_>) -> Result<(), StatementError> {
+    fn check_signature<T>(
+        &mut self,
+        check: impl FnOnce(&Trust) -> Result<T, StatementError>,
+    ) -> Result<T, StatementError> {
         self.agenda.counters.signature_checks += 1;
-        self.catalog.trust.check_head(head).inspect_err(|_| self.agenda.counters.refused.bad_signature += 1)
+        check(&self.catalog.trust).inspect_err(|_| self.agenda.counters.refused.bad_signature += 1)
     }
 
     fn refused(&mut self, error: &StatementError) {

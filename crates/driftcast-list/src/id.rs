@@ -1,11 +1,15 @@
 //! An id as people write it, and the packed key that a list stores for it.
 
-use std::fmt;
-use std::str::FromStr;
+use alloc::boxed::Box;
+use alloc::format;
+use alloc::string::String;
+use alloc::vec::Vec;
+use core::fmt;
+use core::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use super::ListError;
+use crate::ListError;
 
 /// The longest id.
 pub const MAX_ID_BYTES: usize = 128;
@@ -86,13 +90,13 @@ impl fmt::Display for Id {
 /// A byte for the id's *shape*, which is its spelling and length, and then its packed value. A list is in the order of
 /// these bytes.
 #[derive(Clone, Copy)]
-pub(super) struct Key {
+pub struct Key {
     len: u8,
     bytes: [u8; 1 + MAX_ID_BYTES],
 }
 
 /// The bytes in a value of this shape, unless there is no such shape.
-pub(super) fn width(shape: u8) -> Option<usize> {
+pub fn width(shape: u8) -> Option<usize> {
     Some(match shape {
         ..DIGITS => usize::from(shape) + 1,
         DIGITS..LOWER_HEX => (10u128.pow(u32::from(shape - DIGITS) + 1).ilog2() / 8 + 1) as usize,
@@ -112,6 +116,7 @@ impl Key {
     }
 
     /// `bytes` came from [`Self::bytes`].
+    #[inline]
     pub fn from_bytes(bytes: &[u8]) -> Self {
         let mut key = Self { len: bytes.len() as u8, bytes: [0; _] };
         key.bytes[..bytes.len()].copy_from_slice(bytes);
@@ -171,18 +176,22 @@ impl Key {
         dashes.fold(text, with_dash).parse().map_err(|_| ListError::Damaged)
     }
 
+    #[inline]
     pub fn shape(&self) -> u8 {
         self.bytes[0]
     }
 
+    #[inline]
     pub fn bytes(&self) -> &[u8] {
         &self.bytes[..self.len.into()]
     }
 
+    #[inline]
     pub fn value(&self) -> &[u8] {
         &self.bytes()[1..]
     }
 
+    #[inline]
     pub fn value_mut(&mut self) -> &mut [u8] {
         &mut self.bytes[1..self.len.into()]
     }
@@ -190,7 +199,7 @@ impl Key {
 
 /// Many keys, in little more memory than their bytes.
 #[derive(Clone, Default)]
-pub(super) struct Keys {
+pub struct Keys {
     bytes: Vec<u8>,
     /// Where each key's length is, with the key after it.
     places: Vec<u32>,
@@ -200,6 +209,7 @@ impl Keys {
     /// What a key takes here beside its bytes.
     pub const OVERHEAD_BYTES: usize = 5;
 
+    #[inline]
     pub fn push(&mut self, key: &Key) {
         self.places.push(self.bytes.len() as u32);
         self.bytes.push(key.len);
@@ -214,10 +224,16 @@ impl Keys {
         self
     }
 
+    #[inline]
     pub fn len(&self) -> usize {
         self.places.len()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.places.is_empty()
+    }
+
+    #[inline]
     pub fn get(&self, index: usize) -> &[u8] {
         key_at(&self.bytes, self.places[index])
     }
@@ -245,6 +261,7 @@ impl FromIterator<Key> for Keys {
     }
 }
 
+#[inline]
 fn key_at(bytes: &[u8], place: u32) -> &[u8] {
     let place = place as usize;
     &bytes[place + 1..][..bytes[place].into()]

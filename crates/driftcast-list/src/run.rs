@@ -3,17 +3,20 @@
 //! The run's *split* cuts each value into a prefix and a suffix. A *group* has one prefix, less what that shares with the
 //! last group's, and then the suffixes of its keys. A million random ids so take 14.2 bytes each, and 20 take 16.
 
+use alloc::vec;
+use alloc::vec::Vec;
+
 use driftcast_base::encoding;
 
-use super::id::{Key, MAX_ID_BYTES};
-use super::{ListError, take};
+use crate::id::{Key, MAX_ID_BYTES};
+use crate::{ListError, take};
 
 /// The most that one key takes, with the start of a group before it.
-pub(super) const MAX_KEY_BYTES: usize = MAX_ID_BYTES + 2;
+pub const MAX_KEY_BYTES: usize = MAX_ID_BYTES + 2;
 
 /// What starts a run.
 #[derive(Clone, Copy)]
-pub(super) struct Head {
+pub struct Head {
     pub shape: u8,
     pub count: u32,
     split: u8,
@@ -35,7 +38,7 @@ impl Head {
 }
 
 /// A place in a run, just after a key.
-pub(super) struct Cursor {
+pub struct Cursor {
     pub key: Key,
     /// How many more keys have the prefix of that one.
     pub left_in_group: u8,
@@ -71,6 +74,7 @@ impl Cursor {
     }
 }
 
+#[inline]
 fn fill(out: &mut [u8], bytes: &mut &[u8]) -> Result<(), ListError> {
     out.copy_from_slice(bytes.split_off(..out.len()).ok_or(ListError::Damaged)?);
     Ok(())
@@ -82,7 +86,7 @@ fn shared_bytes(a: &[u8], b: &[u8]) -> usize {
 
 /// Works out the heads of the runs for some keys, from one pass over them in order.
 #[derive(Default)]
-pub(super) struct Survey {
+pub struct Survey {
     heads: Vec<Head>,
     last: Option<Key>,
     /// How many keys of the open run share each number of bytes with the key before.
@@ -123,8 +127,8 @@ impl Survey {
 }
 
 /// Writes the keys that a [`Survey`] has seen, as they come again.
-pub(super) struct Writer {
-    heads: std::vec::IntoIter<Head>,
+pub struct Writer {
+    heads: alloc::vec::IntoIter<Head>,
     split: usize,
     /// The key before, unless its run is complete.
     last: Option<Key>,
