@@ -75,5 +75,6 @@ mod secrets;
 mod services;
 mod words;
 
+pub use device::embedded;
 #[doc(hidden)]
 pub use services::keeper::keep_if_asked;

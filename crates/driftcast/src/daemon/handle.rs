@@ -176,6 +176,15 @@ impl Handle {
         self.caller.ask(PARCEL_LIMIT, |relay, now| relay.node.import(now, parcel))
     }
 
+    /// As [`Self::import`], and waits until all that came of it is on the disk.
+    pub(crate) fn import_and_save(&self, parcel: OpenParcel) -> Result<ImportReport> {
+        let report = self.import(parcel)?;
+        self.wait_until_idle();
+        self.with_node(|node, now| node.flush(now))?;
+        self.wait_until_idle();
+        Ok(report)
+    }
+
     /// Everything that the node could pass on. The payloads are hashed on the caller's thread. It waits for
     /// up to ten seconds for those that have arrived and are not stored yet, since links already pass them on.
     pub fn export(&self) -> Result<OpenParcel> {

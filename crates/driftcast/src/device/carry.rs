@@ -23,7 +23,7 @@ use super::terms::Terms;
 use super::{CarryArgs, Place};
 use crate::config::Rereader;
 use crate::daemon::control::{self, Request};
-use crate::daemon::{Clock, memory_limit_bytes, settings, start_node};
+use crate::daemon::{Clock, Handle, memory_limit_bytes, settings, start_node};
 use crate::services::checks::{CheckArgs, Checker};
 
 pub const PATIENCE: Duration = Duration::from_secs(300);
@@ -38,11 +38,39 @@ enum Source {
     File(File),
     /// Parcels that the operator calls newer than all that the stopped device ever had.
     Newest,
+    /// One parcel, for a daemon in this process.
+    Within(Handle),
+}
+
+impl Source {
+    /// A host's output is its own, so there the line goes to the log.
+    fn say(&self, line: String) {
+        match self {
+            Self::Within(_) => tracing::info!("{line}"),
+            _ => println!("{line}"),
+        }
+    }
+
+    fn warn(&self, line: &str) {
+        match self {
+            Self::Within(_) => tracing::warn!("{line}"),
+            _ => eprintln!("warning: {line}"),
+        }
+    }
 }
 
 pub fn import(args: &CarryArgs, rereader: Rereader) -> Result<()> {
     let (file, parcel) = open(&args.file)?;
-    bring(&args.place, &Source::File(file), &parcel, &args.file.display().to_string(), rereader)
+    bring(&args.place, &Source::File(file), &parcel, &args.file.display().to_string(), terms(&args.place, rereader)?)
+}
+
+/// As [`import`], into the `daemon` that runs in this process.
+pub fn import_within(place: &Place, daemon: &Handle, file: &Path) -> Result<()> {
+    bring(place, &Source::Within(daemon.clone()), &open(file)?.1, &file.display().to_string(), None)
+}
+
+fn terms(place: &Place, rereader: Rereader) -> Result<Option<Terms>> {
+    place.config.as_deref().map(|file| Terms::read(rereader, file)).transpose()
 }
 
 /// Imports the parcels together, since a delegate's heartbeat counts only beside the issuer's.
@@ -59,7 +87,7 @@ pub fn import_newest(place: &Place, files: &[PathBuf], rereader: Rereader) -> Re
         all.statements.extend(parcel.statements);
         all.payloads.extend(parcel.payloads);
     }
-    bring(place, &Source::Newest, &all, "the parcels", rereader)
+    bring(place, &Source::Newest, &all, "the parcels", terms(place, rereader)?)
 }
 
 fn open(path: &Path) -> Result<(File, OpenParcel)> {
@@ -70,12 +98,11 @@ fn open(path: &Path) -> Result<(File, OpenParcel)> {
 }
 
 /// Fails unless all that `parcel` brings has taken effect. Errors call it `named`.
-fn bring(place: &Place, source: &Source, parcel: &OpenParcel, named: &str, rereader: Rereader) -> Result<()> {
-    let terms = place.config.as_deref().map(|file| Terms::read(rereader, file)).transpose()?;
+fn bring(place: &Place, source: &Source, parcel: &OpenParcel, named: &str, terms: Option<Terms>) -> Result<()> {
     let mut brought: BTreeMap<_, _> = releases(parcel).into_iter().map(|it| (it.class.clone(), it)).collect();
     let (report, status) =
         take_all(place, terms.as_ref(), source, parcel, &brought).with_context(|| format!("cannot import {named}"))?;
-    println!("{} statements were new, and {} were known or superseded", report.accepted, report.not_newer);
+    source.say(format!("{} statements were new, and {} were known or superseded", report.accepted, report.not_newer));
     // The report has any fault with the retirement of a class that the device never had.
     let has_had =
         |name: &ClassName| status.classes.get(name).is_some_and(|it| it.version.or(it.newest_version).is_some());
@@ -99,7 +126,7 @@ fn bring(place: &Place, source: &Source, parcel: &OpenParcel, named: &str, rerea
                     cause(release, class, &status)
                 ));
             }
-            None => println!("{name}: {}", outcome(class)),
+            None => source.say(format!("{name}: {}", outcome(class))),
         }
         if let Some(rollout) = &class.rollout {
             let is_brought = brought.get(name).is_some_and(|release| release.top_version() == rollout.version);
@@ -110,7 +137,7 @@ fn bring(place: &Place, source: &Source, parcel: &OpenParcel, named: &str, rerea
                 RolloutState::Fetching | RolloutState::Rejected | RolloutState::Blocked if is_brought => {
                     faults.push(said)
                 }
-                _ => println!("{said}"),
+                _ => source.say(said),
             }
         }
     }
@@ -121,7 +148,7 @@ fn bring(place: &Place, source: &Source, parcel: &OpenParcel, named: &str, rerea
     if saved.trust.epoch() < status.epoch || (report.accepted > 0 && faults.is_empty() && brought.is_empty()) {
         faults.extend(status.storage_trouble.iter().map(|trouble| format!("the file's news is not saved: {trouble}")));
     } else if let Some(trouble) = status.storage_trouble.as_ref().filter(|_| faults.is_empty()) {
-        eprintln!("warning: {trouble}");
+        source.warn(trouble);
     }
     if let Some(reason) = report.refused.first() {
         let hint = "is the file from before a rotation, or from another fleet?";
@@ -218,6 +245,9 @@ fn take_in(
 }
 
 fn offer(place: &Place, terms: Option<&Terms>, source: &Source, parcel: OpenParcel) -> Result<(ImportReport, Status)> {
+    if let Source::Within(daemon) = source {
+        return Ok((daemon.import_and_save(parcel)?, super::report(place)?.status));
+    }
     if let Source::File(file) = source {
         probe(place)?;
         if let Some(terms) = terms.filter(|_| control::is_listening(&place.data)) {

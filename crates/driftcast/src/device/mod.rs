@@ -3,6 +3,7 @@
 mod adopt;
 mod carry;
 mod check;
+pub mod embedded;
 mod export;
 mod foreign;
 mod inspect;
@@ -21,8 +22,8 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use driftcast_core::ClassName;
-use driftcast_core::statement::GroupName;
-use driftcast_store::{Enrolment, RealDisk, Store};
+use driftcast_core::statement::{GroupName, TrustFile};
+use driftcast_store::{Enrolment, Paths, RealDisk, Store};
 use tracing::level_filters::LevelFilter;
 
 pub use inspect::report;
@@ -154,18 +155,29 @@ impl Command {
     }
 }
 
-fn init(args: &InitArgs) -> Result<()> {
-    let file = files::read_trust_file(&args.trust)?;
-    args.checks.validate(&args.keep.class)?;
-    let paths = args.place.paths_to_claim(&args.trust)?;
-    let enrolment = as_owner(&paths, MakesFloor(args.place.has_chosen(&paths)), |reached| {
+impl InitArgs {
+    /// Checks the arguments, and changes nothing.
+    fn read(&self) -> Result<(TrustFile, Paths)> {
+        let file = files::read_trust_file(&self.trust)?;
+        self.checks.validate(&self.keep.class)?;
+        Ok((file, self.place.paths_to_claim(&self.trust)?))
+    }
+
+    /// This process has `reached` the device that the user calls `paths`.
+    fn enrol(&self, file: &TrustFile, paths: &Paths, reached: &Paths) -> Result<Enrolment> {
         control::refuse_daemon(&reached.data)?;
-        let enrolment = Store::enrol_from(&RealDisk, reached, &file)?;
-        settings::remember(&reached.data, &paths, &args.keep.config(), args.place.floor.is_some())?;
-        args.checks.remember(&reached.data)?;
+        let enrolment = Store::enrol_from(&RealDisk, reached, file)?;
+        settings::remember(&reached.data, paths, &self.keep.config(), self.place.floor.is_some())?;
+        self.checks.remember(&reached.data)?;
         crate::link::keep_spares(&reached.data);
         Ok(enrolment)
-    })?;
+    }
+}
+
+fn init(args: &InitArgs) -> Result<()> {
+    let (file, paths) = args.read()?;
+    let makes_floor = MakesFloor(args.place.has_chosen(&paths));
+    let enrolment = as_owner(&paths, makes_floor, |reached| args.enrol(&file, &paths, reached))?;
     let (data, floor, fleet) = (paths.data.display(), paths.floor.display(), file.trust.fleet());
     match enrolment {
         Enrolment::Fresh => println!("{data} is enrolled in fleet {fleet}; its floor is in {floor}"),

@@ -74,7 +74,7 @@ fn serve(setup: Setup, newest: Vec<Release>, mut args: RunArgs, rereader: Reread
     outcome
 }
 
-fn remember(args: &RunArgs, daemon: Handle) -> Result<retry::Kept> {
+pub fn remember(args: &RunArgs, daemon: Handle) -> Result<retry::Kept> {
     let (data, checks, hooks) = (args.place.data.clone(), args.checks.clone(), args.hooks.clone());
     let files = vec![checks::settings_path(&data), hooks::list_path(&data)];
     retry::keep_made("for now, other commands do not know this daemon's checks and hooks", files, move || {

@@ -39,7 +39,7 @@ pub struct Active {
 }
 
 impl Active {
-    pub(super) fn removed(version: Version, path: PathBuf) -> Self {
+    pub(crate) fn removed(version: Version, path: PathBuf) -> Self {
         Self {
             version,
             sha256: None,
@@ -86,8 +86,17 @@ impl Device {
     /// `dropped` are classes that a hook or OPA has had, and that are no longer taken. A node that has lost its floor does not
     /// know that it had them, so they are removed with no version.
     pub fn follow(handle: Handle, paths: Paths, dropped: Vec<ClassName>) -> io::Result<Self> {
+        Self::start(handle, paths, dropped, systemd::Watchdog::new())
+    }
+
+    /// As [`Self::follow`] in a program that embeds the daemon, where the watchdog is that program's to feed.
+    pub fn follow_quietly(handle: Handle, paths: Paths) -> io::Result<Self> {
+        Self::start(handle, paths, Vec::new(), systemd::Watchdog::NONE)
+    }
+
+    fn start(handle: Handle, paths: Paths, dropped: Vec<ClassName>, watchdog: systemd::Watchdog) -> io::Result<Self> {
         let ((publish, active), data) = (watch::channel(BTreeMap::new()), paths.data.clone());
-        let (events, watchdog) = (handle.subscribe(), systemd::Watchdog::new());
+        let events = handle.subscribe();
         let follower = Follower { handle: handle.clone(), paths, dropped, known: BTreeMap::new(), publish };
         let follower = Arc::new(Mutex::new(follower));
         let device = Self { active, data, handle, follower: Arc::downgrade(&follower) };

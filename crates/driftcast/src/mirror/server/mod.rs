@@ -18,7 +18,7 @@ use driftcast_store::disk::Stamp;
 use driftcast_store::locked;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{Resource, getrlimit};
 use socket2::{Domain, Socket, Type};
 use tokio::net::TcpStream;
 use tokio::runtime::Runtime;
@@ -78,10 +78,8 @@ pub fn listen(address: SocketAddr) -> Result<TcpListener> {
 
 pub fn start(listener: TcpListener, memory_bytes: u64) -> Result<Served> {
     let most_connections = (memory_bytes / 2 / MEMORY_PER_CONNECTION_BYTES).min(MAX_CONNECTIONS);
-    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
-    let raised = current.map(|files| files.saturating_add(most_connections).min(maximum.unwrap_or(u64::MAX)));
-    // If it stays as it is, the server takes fewer connections.
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: raised, maximum });
+    // If the limit stays as it is, the server takes fewer connections.
+    crate::host::sys::allow_more_files(most_connections);
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let most_connections = most_connections.min(files - SPARE_FILES.min(files / 2)) as usize;
 
