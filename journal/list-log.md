@@ -40,7 +40,7 @@ A coverage has a count and a sum beside each stream's last stamp. With the stamp
 
 | Guess | What showed it | Now |
 |---|---|---|
-| A machine without the bucket can sign a base | A truck went from listed to a confirmed clear, since no device notices a routine release that lacks another's additions (`outage_base_clears_a_listed_id`) | It signs only the urgent part, for which a device does notice. Up to 2,000 other additions ride there |
+| A machine without the bucket can sign a base | A truck went from listed to a confirmed clear, since no device notices a routine release that lacks another's additions (`outage_base_clears_a_listed_id`) | It signs only the urgent part, for which a device does notice. Up to 2,000 other additions ride there, and more get [a base after all](#a-mass-revocation-without-the-bucket) |
 | A restored issuer's urgent part will be disputed | Only a bucket's releases say what their signer knew (`restored_issuer_clears_a_forgotten_addition`) | It takes the ids back from its relay. If it cannot, its file needs a base that does not exist yet |
 | An urgent file that cannot be read had only urgent additions | One that rode there during an outage went from listed to clear (`flapping_bucket_clears_a_carried_addition`) | Its stand-in gets every addition that the base lacks, or needs a later base |
 | A base that is made afresh needs no additions | The explorer: the old urgent file cleared an id that the lost base had listed again | It is given every listed id |
@@ -51,6 +51,26 @@ A coverage has a count and a sum beside each stream's last stamp. With the stamp
 
 The explorer is `tests/issuer/lists/explorer.rs`. It runs two processes on each of two machines with power cuts, kills, failing disks, restores, outages and clocks that disagree. Its steps do not overlap,
 so the race was found by a model that read the code.
+
+## A mass revocation without the bucket
+
+An addition must be signed without the bucket, however many there are. But a base that is signed apart lacks the other machines' additions, and a device must never go from "listed" to "clear" by it.
+Only the last option was built. The figures are arithmetic.
+
+| Option | Why not |
+|---|---|
+| Carry every addition in the urgent part | 100,000 ids are 1.5 MB, so each later urgent addition waits at least 50 minutes on a beam |
+| A third class for them | Two machines that are both cut off still replace each other's, and every reader of lists needs a third file |
+| Sign the base as urgent, since devices notice those | That shows only that it was replaced, and not what it replaced. A truck on a beam could also call no id clear for hours |
+| Give that base a version just above its parent's, so that it loses | There may be no room below the next base of the bucket |
+| Mark it, and call no id clear by it | One machine that works alone through an outage would stop every fuel pump |
+| **Count each base as a revocation in the version vector that releases already have** | It costs each base of a bucket six bytes for each machine that has ever signed one apart, and six more |
+
+A device compares the vector of the base that it activates with the base that it had, and saves a loss as it does a given-up revocation. So an outage in which one machine takes the changes costs nothing.
+If two sign bases apart, a device lists the ids of the later one, and cannot tell of others until the machines have met. No design that keeps one file can list both.
+
+The urgent part still carries the first 2,000, since that works on a machine which lacks the base's file. A base that is signed apart gets the lowest possible mark, and its urgent file drops nothing.
+Otherwise one side's urgent file could take the other's base for one that has what it dropped.
 
 ## Pacing
 

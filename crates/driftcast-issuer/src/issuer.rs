@@ -518,8 +518,7 @@ impl Issuer {
             }
             accepted => accepted,
         }?;
-        // If that fails, any daemon or `tend_lists` does it.
-        lists.iter().for_each(|list| drop(list.tend()));
+        lists.finish();
         // Whoever next writes to the store dates what this leaves undated.
         let _ = self.0.cached().and_then(|state| arrivals::conclude(&self.0, &arrivals::undated(&state), || Ok(())));
         Ok(rotation)

@@ -273,6 +273,13 @@ impl Sources<'_> {
         }
         let active = class.active.as_ref()?;
         if let Some(urgent) = class.given_up_urgent() {
+            if active.is_list {
+                return Some(format!(
+                    "version {} may lack ids of version {urgent}, which another machine signed; that ends once both \
+                     machines have the bucket, or with `driftcast list resume`",
+                    active.version
+                ));
+            }
             return Some(format!(
                 "version {} may undo the urgent version {urgent}, of which its signer did not know; publish the class again, \
                  urgently, with both changes",

@@ -29,7 +29,7 @@ impl Tallies {
     }
 
     pub fn seen(&self) -> Seen {
-        Seen(self.0.iter().map(|(stream, tally)| (*stream, tally.last)).collect())
+        Seen(self.0.iter().map(|(stream, tally)| (*stream, (tally.last, tally.count))).collect())
     }
 }
 
@@ -102,6 +102,13 @@ impl Book {
             }
         }
         beyond
+    }
+
+    /// Whether it has just the batches that `seen` stands for, besides later ones.
+    pub fn agrees_with(&self, seen: &Seen) -> bool {
+        seen.0.iter().all(|(stream, (last, count))| {
+            self.streams.get(stream).is_some_and(|line| line.whole.last >= *last && line.up_to(*last).count == *count)
+        })
     }
 
     /// Whether the book that gave `tallies` had a batch that this one lacks.

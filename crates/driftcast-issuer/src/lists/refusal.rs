@@ -25,7 +25,7 @@ pub enum ListRefusal {
     OtherSigner(&'static str),
     #[error("a list cannot be made or resumed without the bucket")]
     CutOff,
-    #[error("its signed files are lost, and cannot be made again from its log, since {0}")]
+    #[error("this machine lacks some of what was signed, and cannot make that again from its log, since {0}")]
     Unmendable(Doubt),
     #[error("another release of it came first")]
     Overtaken,

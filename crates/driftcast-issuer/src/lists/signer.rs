@@ -52,8 +52,7 @@ impl List {
         self.sign_by(&self.machine, round, Purpose::Changes, clock)
     }
 
-    /// As [`Self::sign`], going by what this machine last saw of a shared store. It signs only additions, and only in the
-    /// urgent part.
+    /// As [`Self::sign`], going by what this machine last saw of a shared store. It signs only additions.
     pub fn sign_alone(&self, round: Round, clock: Clock<'_>) -> Result<Vec<Publication>> {
         self.sign_by(&self.machine.without_store(), round, Purpose::Changes, clock)
     }
@@ -100,7 +99,7 @@ impl List {
             let outcome = match round {
                 _ if has_bulk => attempt.demand_base(),
                 Round::Urgent => attempt.sign_urgent_part(),
-                Round::Routine if machine.stores.is_cut_off => attempt.carry_additions(),
+                Round::Routine if machine.stores.is_cut_off => attempt.sign_additions_apart(|| drop(turn.take())),
                 Round::Routine => attempt.sign_base(|| drop(turn.take())),
             };
             match outcome {
@@ -159,9 +158,8 @@ impl List {
         let is_unsettled = part.is_unsettled || part.needs_check();
         let queues = Backlog::queues(work.all().filter(|it| it.is_addition() || doubt.is_none()), self.machine_id);
         let changes = work.all().map(|batch| batch.count).sum();
-        let unhurried = work.unhurried().map(|batch| batch.count).sum();
-        let issued = if is_cut_off { &standing.urgent } else { part }.issued();
-        Ok(Backlog { changes, doubt, unhurried, queues, is_unsettled: is_unsettled && !is_cut_off, issued })
+        let issued = part.issued().max(if is_cut_off { &standing.urgent } else { part }.issued());
+        Ok(Backlog { changes, doubt, queues, is_unsettled: is_unsettled && !is_cut_off, issued })
     }
 
     /// Whether the round has signed its share of the additions that `seen` includes, or else of the removals.

@@ -81,6 +81,11 @@ impl Editor {
         &self.files
     }
 
+    /// The base's mark.
+    pub fn mark(&self) -> u64 {
+        self.base.mark()
+    }
+
     /// Whether a device that has both files finds `id` listed.
     pub fn contains(&self, id: &Id) -> bool {
         pair::look_up(id, Some(&self.base), Some(&self.urgent)) == Finding::Listed
@@ -137,6 +142,16 @@ impl Editor {
     /// Gives the base these changes, and the urgent ones that it lacks. An id that is in both slices is added. `now_s` is
     /// the time in seconds since 1970, and a wrong one only makes the urgent file keep more or less.
     pub fn routine(&mut self, add: &[Id], remove: &[Id], now_s: u64) -> Routine {
+        self.change_base(add, remove, Some(now_s))
+    }
+
+    /// As [`Self::routine`], for a signer that may not know of later bases. The urgent file drops nothing, since those would
+    /// lack it. The base gets the lowest mark, so that it does not pass for one of them.
+    pub fn routine_apart(&mut self, add: &[Id]) -> Routine {
+        self.change_base(add, &[], None)
+    }
+
+    fn change_base(&mut self, add: &[Id], remove: &[Id], now_s: Option<u64>) -> Routine {
         let before = self.files.clone();
         let wanted = add.iter().map(Key::of).collect::<Keys>().sorted();
         let unwanted = remove.iter().map(Key::of).filter(|key| !wanted.contains(key)).collect::<Keys>().sorted();
@@ -151,7 +166,7 @@ impl Editor {
         };
         let overlooked = self.urgent.changes.entries().filter(is_overlooked).map(|(key, _)| key).collect();
         self.append_urgent(overlooked, cleared);
-        self.trim(now_s);
+        now_s.into_iter().for_each(|now_s| self.trim(now_s));
 
         let mut batch = Batch::default();
         let unmerged: Vec<_> = self.urgent.changes.entries().filter(|it| self.is_unmerged(it)).collect();
@@ -167,9 +182,8 @@ impl Editor {
         // Only a later base ends an urgent removal.
         let returns = unmerged.iter().any(|(key, _)| wanted.contains(key));
         if batch.added.len() + batch.removed.len() > 0 || returns || !self.urgent.completes(&self.base) {
-            let mark =
-                self.base.mark().max(self.urgent.mark()).saturating_add(1).max(self.urgent.header.needs).max(now_s);
-            batch.rise = mark - self.base.mark();
+            let least = self.base.mark().max(self.urgent.mark()).saturating_add(1).max(self.urgent.header.needs);
+            batch.rise = least.max(now_s.unwrap_or(0)) - self.base.mark();
             append(&mut self.files.base, &mut self.base, batch);
             self.fold_if_due();
         }
@@ -202,7 +216,7 @@ impl Editor {
         let cut = by_age.into_iter().chain(by_count).max_by_key(|cut| cut.slot);
         if let Some(cut) = cut.filter(|cut| cut.slot > slots / TRIM_SHARE) {
             let kept = &self.files.urgent[self.files.urgent.len() - changes.record_bytes + cut.offset..];
-            let needs = cut.value.saturating_add(MERGED_WITHIN_S).min(base_mark);
+            let needs = cut.value.saturating_add(MERGED_WITHIN_S).min(base_mark).max(self.urgent.header.needs);
             self.files.urgent = [&Header { needs, mark: cut.value, runs: 0 }.encode(), kept].concat().into();
             self.urgent = opened(&self.files.urgent).expect("it was cut between two records");
         }

@@ -1,5 +1,7 @@
 //! The revocations that a device has had or heard of, and that its release has replaced although its signer did not know
 //! of them. The bundle may lack such a revocation, so the device is not healthy. See `journal/given-up-revocations.md`.
+//!
+//! Any release of a list's base may add ids, so each counts as a revocation here, although none is urgent.
 
 use serde::{Deserialize, Serialize};
 
@@ -27,24 +29,38 @@ impl GivenUp {
         let is_included = active.place().includes(&self.release.place());
         let is_unreviewed =
             active.issued == self.lacked_at || (active.place().urgent() == self.lacked_by && !is_included);
+        let is_unreviewed = is_unreviewed && !is_base(&self.release);
         may_lack(active, &self.release) && (is_unreviewed || shows_no_word(active, &self.release, trust))
     }
 }
 
+fn is_base(release: &Release) -> bool {
+    release.is_list && release.class.list_of().is_none()
+}
+
+/// The version of the newest revocation that `release` is or includes.
+fn revocation(release: &Release) -> Version {
+    if is_base(release) { release.place().id().version } else { release.place().urgent() }
+}
+
 /// Whether `active` has another bundle and another revocation than `earlier`, whose keys it has not overruled.
 fn may_lack(active: &Release, earlier: &Release) -> bool {
-    let urgent = earlier.place().urgent();
+    let urgent = revocation(earlier);
     // Two machines that share a lane can give two revocations one version.
     let are_twins = active.is_urgent_decision() && earlier.is_urgent_decision();
     !active.retires
         && active.place().rank.content != earlier.place().rank.content
         && urgent != Version::NONE
-        && (urgent != active.place().urgent() || are_twins)
+        && (urgent != revocation(active) || are_twins)
         && !active.has_revoked(earlier.version.epoch())
 }
 
 /// Whether the statement of `active` proves that its signer did not know of the revocation in `earlier`.
 fn shows_no_word(active: &Release, earlier: &Release, trust: &Trust) -> bool {
+    if is_base(earlier) {
+        let known = active.lineage.known_urgent.as_ref().filter(|_| is_base(active));
+        return known.is_some_and(|known| known.lacks(revocation(active), revocation(earlier)));
+    }
     // Only while a signer has a listed key does every release hand on what was heard of it. The issuer always has one.
     let is_listed = trust.upholds(earlier) || trust.signer_of(earlier).is_some_and(|key| !key.is_delegated());
     let should_tell = active.lineage.awareness.is_some() && earlier.lineage.awareness.is_some() && is_listed;
@@ -55,7 +71,7 @@ fn shows_no_word(active: &Release, earlier: &Release, trust: &Trust) -> bool {
 impl Class {
     /// The highest urgent version that the device has given up.
     pub fn given_up_urgent(&self) -> Option<Version> {
-        self.given_up.iter().map(|it| it.release.place().urgent()).max().filter(|_| self.takes)
+        self.given_up.iter().map(|it| revocation(&it.release)).max().filter(|_| self.takes)
     }
 
     /// Notes the revocation in `release`, if the device has gone past it to a release that was signed without word of it.
@@ -77,7 +93,7 @@ impl Class {
     }
 
     fn keep_given_up(&mut self, new: GivenUp) {
-        if self.given_up.iter().all(|it| it.release.place().urgent() != new.release.place().urgent()) {
+        if self.given_up.iter().all(|it| revocation(&it.release) != revocation(&new.release)) {
             self.given_up.push(new);
             self.given_up.sort_by_key(|it| std::cmp::Reverse(it.release.version));
             self.given_up.truncate(MAX_GIVEN_UP);

@@ -1,6 +1,8 @@
 //! A list through restores, losses, rotations and thefts.
 
+use driftcast_core::Timestamp;
 use driftcast_core::patch::list::{Finding, ListFile, look_up};
+use driftcast_core::statement::Release;
 use driftcast_issuer::lists::{Doubt, Pace, Round};
 use driftcast_issuer::{Change, Revocation};
 use driftcast_store::{Access, Disk, FakeDisk};
@@ -150,6 +152,48 @@ fn two_machines_that_signed_apart_end_with_the_union_and_no_conflict() {
 }
 
 #[test]
+fn a_mass_revocation_without_the_bucket_goes_in_a_base_which_shows_what_its_signer_knew() {
+    let bucket = FakeDisk::new(0);
+    let [a, b] = pair(1, &bucket);
+    let (here, there) = (Desk::create(&a, "old"), Desk::open(&b));
+    b.issuer.export().unwrap();
+    here.add("a", Pace::Routine);
+    let shared = here.sign(Round::Routine).remove(0).release;
+    let many = String::from_iter((0..5_000).map(|n| format!("{n:016} ")));
+    there.record(change(&many, Pace::Bulk, None));
+    let [base, _notice] = &there.list.sign_alone(Round::Routine, &|| b.tick()).unwrap()[..] else { panic!() };
+    let sent = on_devices(&b.issuer.without_store());
+    assert_eq!((sent.len(), base.record.urgent), (5_001, false));
+    let lacks = |later: &Release, earlier: &Release| {
+        later.lineage.known_urgent.as_ref().unwrap().lacks(later.version, earlier.version)
+    };
+    assert!(lacks(&base.release, &shared) && lacks(&shared, &base.release));
+
+    b.issuer.finish().unwrap();
+    assert_eq!((here.sign_all().len(), has_conflict(&a)), (5_002, false));
+    here.add("later", Pace::Routine);
+    let later = here.sign(Round::Routine).remove(0).release;
+    assert!(!lacks(&later, &shared) && !lacks(&later, &base.release));
+}
+
+#[test]
+fn a_removal_spares_an_addition_that_a_restored_machine_stamps_before_it() {
+    let bucket = FakeDisk::new(0);
+    let [a, _] = pair(1, &bucket);
+    let desk = Desk::create(&a, "old");
+    let (backups, then) = ([&a.paths.dir, &a.paths.floor].map(|dir| a.disk.snapshot(dir)), a.tick());
+    a.clock.set(Timestamp(then.0 + 30_000));
+    let seen = desk.add("a", Pace::Routine);
+    desk.remove("a", Pace::Routine);
+    backups.iter().for_each(|backup| a.disk.restore(backup));
+
+    let list = a.issuer.known_list(&class("cards")).unwrap();
+    list.record([&change("a", Pace::Urgent, None)], then).unwrap();
+    list.download().unwrap();
+    assert_eq!((list.ids(), list.has_seen(&seen)), (ids("a old"), false));
+}
+
+#[test]
 fn a_restored_bucket_is_mended_without_the_operator() {
     let bucket = FakeDisk::new(0);
     let [a, b] = pair(1, &bucket);
@@ -212,6 +256,8 @@ fn the_bucket_alone_cannot_change_a_list_and_nor_can_a_revoked_key() {
     assert_eq!(desk.sign_all(), ids("a"));
 
     a.rotate(&revocation());
-    thief.list.upload().unwrap();
+    let objects = || bucket.files().iter().filter(|(path, _)| path.extension() == Some("changes".as_ref())).count();
+    let before = objects();
+    assert!(thief.list.upload().is_err() && objects() > before, "it must be uploaded, and not acknowledged");
     assert_eq!(desk.sign_all(), ids("a"));
 }

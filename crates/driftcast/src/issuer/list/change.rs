@@ -286,7 +286,10 @@ impl RemoveArgs {
             None => Some(opened.list.seen()),
         };
         let seen = seen.with_context(|| format!("--if-match is not a state of {class}"))?;
-        ensure!(opened.list.has_seen(&seen), "this machine lacks some changes of that state, so nothing was removed");
+        ensure!(
+            opened.list.has_seen(&seen),
+            "this machine's log does not agree with that state, so nothing was removed; read the state again"
+        );
         let ids = self.change.ids()?;
         let unlisted = Vec::from_iter(ids.iter().filter(|id| !opened.list.has(id)));
         if !unlisted.is_empty() {

@@ -213,7 +213,7 @@ fn state_of(head: &Parts, list: &ClassName) -> Outcome<Seen> {
 async fn known_state(keeper: &Arc<Keeper>, seen: Seen) -> Outcome<Seen> {
     let catching_up = keeper.clone();
     let is_alone = blocking(move || catching_up.catch_up()).await?;
-    let advice = "this machine lacks some changes of that state; read the list's state again";
+    let advice = "this machine's log does not agree with that state; read the list's state again";
     let status = if is_alone { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::CONFLICT };
     keeper.list.has_seen(&seen).then_some(seen).ok_or_else(|| Refusal(status, advice.into()))
 }
