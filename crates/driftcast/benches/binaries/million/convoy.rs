@@ -39,7 +39,7 @@ impl Lane {
     }
 }
 
-/// What happens to a truck. Most have the place of a gateway.
+/// What happens to a truck. Most have the number of a gateway.
 enum Event {
     Alarm(Uptime),
     Frame(usize, Vec<u8>),
@@ -140,7 +140,8 @@ impl Convoy {
         let now = self.clock.now().uptime;
         for (number, host) in self.lane.hosts.clone().enumerate() {
             if self.roster.wave_of(host - FIRST_HOST) == self.waves {
-                self.trucks[number].0.start(self.gateways.len(), now + fastrand::u64(..ARRIVAL_US));
+                let peers = self.roster.peers_of(host - FIRST_HOST);
+                self.trucks[number].0.start(&peers, self.gateways.len(), now + fastrand::u64(..ARRIVAL_US));
                 self.set_alarm(number);
             }
         }

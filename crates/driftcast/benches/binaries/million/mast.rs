@@ -29,10 +29,9 @@ impl Mast {
         Self { gateways: gateways.to_vec(), ports, path, crossing, clock, room: Port::room() }
     }
 
-    /// The options of a link that names every gateway through this mast.
-    pub fn peers(&self) -> String {
-        let ports = self.ports[..self.gateways.len()].iter();
-        ports.map(|port| format!("peer=127.0.0.1:{}", port.number())).collect::<Vec<_>>().join("&")
+    /// The port that stands for each gateway.
+    pub fn port_numbers(&self) -> Vec<u16> {
+        self.ports[..self.gateways.len()].iter().map(Port::number).collect()
     }
 
     /// Returns whether it has caught up.

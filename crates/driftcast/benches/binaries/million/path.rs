@@ -16,7 +16,7 @@ pub struct Path {
     pub loss: f64,
     pub rate_bps: u64,
     /// When each gateway's uplink will have sent what it has been given, in nanoseconds.
-    free_at_ns: [AtomicU64; 2],
+    free_at_ns: [AtomicU64; 4],
     /// The bytes that the first gateway has sent, with their headers, and the datagrams that found an uplink full.
     pub carried_bytes: AtomicU64,
     pub overflows: AtomicU64,
