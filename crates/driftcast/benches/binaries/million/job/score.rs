@@ -128,10 +128,17 @@ pub fn revocations(
         let ids = Vec::from_iter(ids.iter().filter(|((ack, _), _)| period.contains(&since_s(ack.at))));
         let spread = |of: &dyn Fn(&Revocation, f64, &[Score; 3]) -> f64| {
             let mut times_s = Vec::from_iter(ids.iter().map(|(it, (first_s, scores))| of(it, *first_s, scores)));
+            times_s.retain(|time_s| !time_s.is_nan());
             times_s.sort_by(f64::total_cmp);
-            (times_s[times_s.len() / 2], times_s[times_s.len() - 1])
+            times_s.get(times_s.len() / 2).zip(times_s.last()).map_or((f64::NAN, f64::NAN), |(a, b)| (*a, *b))
         };
-        let until = |group: Group, share: usize| spread(&|_, _, scores| scores[group as usize].times_s[share]);
+        let until = |group: Group, share: usize| {
+            spread(&|(ack, _), _, scores| match group {
+                // They do not take the longest list.
+                Group::Real if ack.list == 0 => f64::NAN,
+                _ => scores[group as usize].times_s[share],
+            })
+        };
         let show = |(median_s, worst_s): (f64, f64)| format!("{median_s:.1}~{worst_s:.1}");
         let daemons = spread(&|(_, times_s), _, _| Score::of(times_s, DAEMONS as usize).times_s[3]);
         println!(
