@@ -194,7 +194,9 @@ impl Desk {
         });
         (sweep.end, sweep.rows) = (end, rows);
         let mut sweeps = locked(&self.shared.sweeps);
-        sweeps.pacer.spend(now, self.outbox.wire_bytes - before_bytes, rate_bps);
+        let bytes = self.outbox.wire_bytes - before_bytes;
+        sweeps.pacer.spend(now, bytes, rate_bps);
+        sweeps.owed_bytes = sweeps.owed_bytes.saturating_sub(bytes);
         sweeps.give_back(sweep);
         true
     }

@@ -191,9 +191,9 @@ impl<T> Queue<T> {
         self.queued.is_empty()
     }
 
-    /// Whether the next ask is for a short revocation.
-    pub fn is_pressing(&self) -> bool {
-        self.queued.values().next().is_some_and(|(_, claim, _)| claim.class() == PRESSING)
+    /// Whether the next ask is urgent.
+    pub fn is_urgent_next(&self) -> bool {
+        self.queued.values().next().is_some_and(|(_, claim, _)| claim.is_urgent)
     }
 
     pub fn pop(&mut self) -> Option<T> {

@@ -175,6 +175,21 @@ fn a_narrow_uplink_finishes_transfers_before_it_starts_more_and_a_revocation_pas
 }
 
 #[test]
+fn a_stream_of_revocations_that_fills_the_uplink_leaves_bundles_a_sixteenth() {
+    let (mut world, _, spec) = World::new(1, 1_000_000, 30_000, 1);
+    (0..300).for_each(|_| world.join(world.light(spec), 100, 0.0));
+    let mut list = noise(0, 1_000).to_vec();
+    for second in 1..=40 {
+        list.extend(noise(second, 400));
+        world.rig.publish_urgent("list", &list.clone().into());
+        world.gateways[0].office.station.import(world.rig.issuer.export().unwrap());
+        world.run(1, |_| false);
+    }
+    // A sixteenth of the uplink has carried eight bundles with their proofs.
+    assert!((4..=10).contains(&finished(&world)), "{} have finished", finished(&world));
+}
+
+#[test]
 fn guests_that_ask_without_end_take_no_more_than_their_share() {
     let mut world = crowd(3, 1);
     world.run(60, |_| false);
