@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use driftcast_format::statement::{Program, StatementError};
-use driftcast_format::{ClassName, MAX_BUNDLE_BYTES, MAX_CLASSES, MIN_MTU, Version};
+use driftcast_format::{ClassName, MAX_BUNDLE_BYTES, MAX_CLASSES, MAX_SMALL_BUNDLE_BYTES, MIN_MTU, Version};
 use driftcast_store::StoreError;
 
 use crate::MAX_NAMES;
@@ -89,6 +89,11 @@ pub enum IssuerError {
     SmallMtu(usize),
     #[error("the bundle has {0} bytes, and the limit is {MAX_BUNDLE_BYTES}")]
     TooLarge(u64),
+    #[error(
+        "{0} is for small devices, which take at most {MAX_SMALL_BUNDLE_BYTES} bytes, and the bundle has {1}. Shorten it, or \
+         publish it with --small=false, which leaves those devices on the bundle that they have"
+    )]
+    TooLargeForSmall(ClassName, u64),
     #[error("a fleet has at most {MAX_CLASSES} classes, so {0} cannot be added")]
     TooManyClasses(ClassName),
     #[error(

@@ -11,7 +11,7 @@ use driftcast_patch::{Base, Needs};
 use rayon::prelude::*;
 
 use super::layout::{self, Layout, SMALL_CHECKPOINT_BYTES, Step, Whole};
-use super::{Added, Shelf, TAIL_MAX_BYTES, list};
+use super::{Added, Shelf, TAIL_MAX_BYTES, list, small};
 use crate::Stage;
 
 /// A checkpoint under this size is a few frames, so a listener loses little if it has to start again.
@@ -26,6 +26,8 @@ pub struct Material {
     pub layout: Layout,
     /// See [`Delivery::is_list`].
     pub is_list: bool,
+    /// Whether it is made only in the forms that a small device can undo.
+    pub is_small: bool,
     checkpoint: Bytes,
     /// By the position at which each starts.
     steps: BTreeMap<u64, Bytes>,
@@ -35,13 +37,19 @@ impl Material {
     /// A log that starts afresh at `position`.
     pub fn whole(bundle: &Bytes, position: u64, progress: &dyn Fn(Stage)) -> Self {
         let (whole, checkpoint) = compress(bundle, progress);
-        Self { layout: Layout::fresh(position, whole), is_list: false, checkpoint, steps: BTreeMap::new() }
+        Self {
+            layout: Layout::fresh(position, whole),
+            is_list: false,
+            is_small: false,
+            checkpoint,
+            steps: BTreeMap::new(),
+        }
     }
 
-    /// As [`Self::whole`], for one of a list's files.
-    pub fn whole_list(file: &Bytes, position: u64) -> Self {
+    /// As [`Self::whole`] without compressing, for one of a list's files or for small devices.
+    pub fn whole_stored(file: &Bytes, position: u64, is_list: bool, is_small: bool) -> Self {
         let layout = Layout::fresh(position, stored_sizes(file));
-        Self { layout, is_list: true, checkpoint: stored(file), steps: BTreeMap::new() }
+        Self { layout, is_list, is_small, checkpoint: stored(file), steps: BTreeMap::new() }
     }
 
     /// What `delivery` was built from, or `None` if a payload is missing or damaged.
@@ -68,7 +76,7 @@ impl Material {
             segments,
             position: delivery.position(),
         };
-        Some(Self { layout, is_list: delivery.is_list, checkpoint: read(&payload)?, steps })
+        Some(Self { layout, is_list: delivery.is_list, is_small: false, checkpoint: read(&payload)?, steps })
     }
 
     /// The bundle, as a new device would arrive at it.
@@ -89,8 +97,8 @@ impl Material {
 
     /// Adds `step`, which leads to `bundle`. The result has no segments if patching is not worth it.
     pub fn advance(&self, step: Bytes, bundle: &Bytes, progress: &dyn Fn(Stage)) -> Self {
-        if self.is_list {
-            return self.advance_list(step, bundle);
+        if self.is_list || self.is_small {
+            return self.advance_stored(step, bundle);
         }
         let (step_bytes, mut compressed) = (step.len() as u64, BTreeMap::new());
         let layout = self.layout.append(step_bytes, bundle.len() as u64, |position| {
@@ -104,26 +112,30 @@ impl Material {
         let checkpoint = compressed.remove(&position).map_or_else(|| self.checkpoint.clone(), |(_, bytes)| bytes);
         let mut steps = self.steps.clone();
         steps.insert(self.layout.position, step);
-        Self { layout, is_list: false, checkpoint, steps }
+        Self { layout, is_list: false, is_small: false, checkpoint, steps }
     }
 
-    fn advance_list(&self, step: Bytes, file: &Bytes) -> Self {
+    fn advance_stored(&self, step: Bytes, file: &Bytes) -> Self {
         let only_appends = patch::list::appended(&log::patches(&step).flatten().collect::<Vec<_>>()).is_some();
-        let layout = list::append(&self.layout, step.len() as u64, only_appends, stored_sizes(file));
+        let layout = match self.is_small {
+            true => small::append(&self.layout, step.len() as u64, self.is_list && !only_appends, stored_sizes(file)),
+            false => list::append(&self.layout, step.len() as u64, only_appends, stored_sizes(file)),
+        };
         let has_moved = layout.checkpoint_position != self.layout.checkpoint_position;
         let mut steps = self.steps.clone();
         steps.insert(self.layout.position, step);
         Self {
             layout,
-            is_list: true,
+            is_list: self.is_list,
+            is_small: self.is_small,
             checkpoint: if has_moved { stored(file) } else { self.checkpoint.clone() },
             steps,
         }
     }
 
-    /// A list's checkpoint stays apart, or each device would store it again at each release.
+    /// A list's checkpoint stays apart, or each device would store it again at each release. A small device could not solve both.
     fn opens_with_checkpoint(&self) -> bool {
-        !self.is_list && self.layout.opens_with_checkpoint()
+        !self.is_list && !self.is_small && self.layout.opens_with_checkpoint()
     }
 
     /// The last `len` bytes of the last segment's steps, if it has so many.
@@ -145,7 +157,7 @@ impl Material {
     /// Makes `bundle` the checkpoint if the smallest device could not get there from the present one. The steps stay,
     /// for the devices that can apply them.
     pub fn within_small_memory(self, bundle: &Bytes, progress: &dyn Fn(Stage)) -> Self {
-        if self.is_list || self.memory_bytes(bundle.len() as u64) <= WHOLE_ALLOWANCE_BYTES {
+        if self.is_list || self.is_small || self.memory_bytes(bundle.len() as u64) <= WHOLE_ALLOWANCE_BYTES {
             return self;
         }
         let (whole, checkpoint) = compress(bundle, progress);
@@ -155,7 +167,8 @@ impl Material {
     /// Codes each payload that `earlier` does not have already.
     pub fn code(&self, earlier: Option<&Delivery>, mtu: usize) -> (Delivery, Vec<Added>) {
         let (layout, opens_with_checkpoint) = (&self.layout, self.opens_with_checkpoint());
-        let is_linear = (TINY_CHECKPOINT_BYTES..=SMALL_CHECKPOINT_BYTES).contains(&(self.checkpoint.len() as u64));
+        let is_linear =
+            self.is_small || (TINY_CHECKPOINT_BYTES..=SMALL_CHECKPOINT_BYTES).contains(&(self.checkpoint.len() as u64));
         let stream_symbol_size = layout.stream().map(|stream| self.symbol_size(stream, earlier, mtu));
         let segment = |(place, steps): (usize, &Vec<Step>)| {
             let opening = if opens_with_checkpoint { &self.checkpoint[..] } else { &[] };

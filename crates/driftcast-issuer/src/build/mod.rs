@@ -4,6 +4,7 @@ pub mod layout;
 mod list;
 mod material;
 mod rollout;
+mod small;
 pub(crate) mod stage;
 
 use std::cell::LazyCell;
@@ -62,6 +63,8 @@ pub(crate) struct Site<'a> {
     pub now: Timestamp,
     /// Whether the bundle is one of a [list's](patch::list) files.
     pub is_list: bool,
+    /// Whether small devices must be able to take it. They could then take each of the recent releases too.
+    pub is_small: bool,
     /// The oldest that must be able to apply the step.
     pub oldest_program: Program,
 }
@@ -102,7 +105,11 @@ impl Start {
             let general = patch::diff(&old, bundle);
             lines.filter(|lines| lines.len() + MARK_BYTES < general.len()).unwrap_or(general)
         };
-        let diff = || if material.is_list { patch::list::diff(&old, bundle) } else { of_file() };
+        let diff = || match material.is_list {
+            is_list if material.is_small => patch::small::diff(&old, bundle, is_list),
+            true => patch::list::diff(&old, bundle),
+            false => of_file(),
+        };
         let step = if old == bundle { Bytes::new() } else { log::encode_step(&diff()).into() };
         Self { delivery, material, old, step, staged_bytes: None }
     }
@@ -170,7 +177,9 @@ impl<'a> Site<'a> {
         let material = match &start {
             Some(start) if start.step.is_empty() => start.material.clone(),
             Some(start) => start.material.advance(start.step.clone(), bundle, progress),
-            None if self.is_list => Material::whole_list(bundle, self.restart_position),
+            None if self.is_list || self.is_small => {
+                Material::whole_stored(bundle, self.restart_position, self.is_list, self.is_small)
+            }
             None => Material::whole(bundle, self.restart_position, progress),
         };
         let material = material.within_small_memory(bundle, progress);
@@ -211,8 +220,8 @@ impl<'a> Site<'a> {
     /// The previous release, unless starting from an earlier one costs the fleet much less.
     fn choose_general_start(&self, bundle: &Bytes) -> Option<Start> {
         let (previous, hash) = (self.recent.first()?, sha256(bundle));
-        if self.is_list || previous.is_list {
-            // A list never goes back, and shares no log with a file.
+        if self.is_list || previous.is_list || self.is_small {
+            // A list never goes back, and shares no log with a file. A small device keeps no earlier version.
             return self.start(previous, bundle).filter(|_| self.is_list == previous.is_list);
         }
         let missed = |earlier: &Delivery| lacked_bytes(earlier, previous);
@@ -255,6 +264,7 @@ impl<'a> Site<'a> {
         // No release says how long its checkpoint's version is, but those that share it were made from that version.
         let sharing = with_staged(self.recent).filter(|other| other.checkpoint == release.checkpoint);
         let mut material = Material::of(release, sharing.map(|other| other.len).max()?, self.shelf)?;
+        material.is_small = self.is_small;
         let used = with_staged(self.recent).map(|other| other.position());
         material.layout.position = used.chain(self.leaves_gap.then_some(self.restart_position)).max()?;
         let old = if release.sha256 == sha256(bundle) { bundle.clone() } else { bundle_of(release, self.shelf)? };

@@ -6,6 +6,7 @@ use driftcast_format::{Bytes, ClassName, sha256};
 use super::guard::edits;
 use super::permit::{Intent, authorise};
 use super::rollout::RolloutRefusal;
+use super::small::{self, Size};
 use super::{Basis, Content, Publication, check_size, earlier_bundle, refused};
 use crate::build::stage::Stage;
 use crate::build::{self, Built, Site};
@@ -89,6 +90,9 @@ pub(super) fn build(
     // The shelf also keeps an older revocation, whose checkpoint devices may have dropped.
     let recent = &shelf.releases[..shelf.releases.len().min(crate::KEPT_VERSIONS)];
     let recent = if basis.continues_log && !retires { recent } else { &[] };
+    let size = small::size(machine, basis, shelf, content, &bundle)?;
+    let is_small = size == Size::Small;
+    let recent = &recent[..recent.iter().take_while(|it| !is_small || it.has_small_forms()).count()];
     let Basis { restart_position, leaves_gap, .. } = *basis;
     let site = Site {
         recent,
@@ -98,12 +102,14 @@ pub(super) fn build(
         mtu: machine.mtu,
         now: basis.issued,
         is_list: matches!(content, Content::List(_)),
+        is_small,
         oldest_program: basis.trust.root().oldest_program,
     };
     let does_not_rebuild = || IssuerError::DoesNotRebuild(class.clone());
     let Some(terms) = basis.terms.clone() else {
         let built = build::build(&site, &bundle, progress);
-        let built = shelf.check().and(built.ok_or_else(does_not_rebuild))?;
+        let mut built = shelf.check().and(built.ok_or_else(does_not_rebuild))?;
+        built.delivery.is_small = size != Size::Any;
         return Ok((
             ReleaseBody { opa, ..body(basis, class, &bundle, retires, lineage(retires), &built) },
             vec![bundle],

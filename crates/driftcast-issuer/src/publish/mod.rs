@@ -12,6 +12,7 @@ pub(crate) mod permit;
 pub(crate) mod rollout;
 mod routine;
 pub(crate) mod schedule;
+mod small;
 
 use driftcast_format::statement::{Audience, Lineage, PublicKey, Release, RolloutTerms, Trust};
 use driftcast_format::{Bytes, ClassName, MAX_BUNDLE_BYTES, MAX_CLASSES, Timestamp, Version, sha256};

@@ -26,6 +26,7 @@ mod rollbacks;
 mod rollouts;
 mod shortcuts;
 mod signers;
+mod small;
 mod staged;
 mod standbys;
 mod starts;

@@ -321,6 +321,11 @@ pub struct PublishArgs {
     #[arg(long, requires = "urgent")]
     overrule: bool,
 
+    /// Make this and the class's later releases fit for microcontrollers: 64 KiB at most, and not compressed. `--small=false`
+    /// ends that
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    small: Option<bool>,
+
     /// Sign the content of a gzip file, and not the file itself
     #[arg(long)]
     decompress: bool,
@@ -342,7 +347,13 @@ impl PublishArgs {
     pub fn run(mut self) -> Result<()> {
         self.decision.needs_store = !self.if_version.is_empty();
         let origin = super::get::origin(&self.if_version);
-        let consent = Consent { origin, unheard: self.decision.unheard, overrule: self.overrule, ..Consent::default() };
+        let consent = Consent {
+            origin,
+            unheard: self.decision.unheard,
+            overrule: self.overrule,
+            small: self.small,
+            ..Consent::default()
+        };
         self.decision.with_issuer(consent, |issuer| self.publish(issuer))
     }
 

@@ -203,6 +203,10 @@ pub(super) fn alarms(status: &Status) -> Vec<String> {
             format!("the {urgent}release of {class} is lost, and may not have been sent. {} it again", remedy(report).0)
         }),
     });
+    let outgrown = status.classes.iter().filter(|report| report.has_outgrown_small).map(|report| {
+        format!("{} is too long for its small devices, so they lack its latest changes. Remove some ids", report.class)
+    });
+    let classes = classes.chain(outgrown);
     let stranded = status.stranded_epochs.iter().map(|epoch| describe_stranded(*epoch));
     let apart = status.is_apart.then(|| IssuerError::Apart.to_string());
     let passed = (status.unmet_revocation == Some(UnmetRevocation::Passed)).then(|| {
