@@ -6,7 +6,7 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use driftcast_core::node::{Carriage, ClassState, ClassStatus, ImportReport, RolloutState, Status};
@@ -14,7 +14,7 @@ use driftcast_core::parcel::OpenParcel;
 use driftcast_core::statement::{Kind, Release, ReleaseBody};
 use driftcast_core::storage::Recovered;
 use driftcast_core::{ClassName, Version};
-use driftcast_store::{Disbelief, Paths, RealDisk, Store, StoreError, inspect, settle};
+use driftcast_store::{Disbelief, Paths, RealDisk, Store, inspect, settle};
 
 use super::owner::{MakesFloor, as_owner};
 use super::place::{has_entries, has_floor, last_config};
@@ -22,13 +22,12 @@ use super::rollout_text::sentence;
 use super::terms::Terms;
 use super::{CarryArgs, Place};
 use crate::config::Rereader;
+use crate::daemon::contention::outwait_lock;
 use crate::daemon::control::{self, Request};
 use crate::daemon::{Clock, Handle, memory_limit_bytes, settings, start_node};
 use crate::services::checks::{CheckArgs, Checker};
 
 pub const PATIENCE: Duration = Duration::from_secs(300);
-/// A daemon that is starting or stopping has the store's lock, and does not answer. An import waits this long for that to end.
-const START_LIMIT: Duration = Duration::from_secs(5);
 /// A parcel from a pipe is copied to a temporary file, since it is read twice. This is four times the default cap.
 const MAX_PIPED_BYTES: u64 = 1_000_000_000;
 
@@ -231,17 +230,7 @@ fn take_in(
     source: &Source,
     parcel: &OpenParcel,
 ) -> Result<(ImportReport, Status)> {
-    let began = Instant::now();
-    loop {
-        match offer(place, terms, source, parcel.clone()) {
-            Err(error)
-                if matches!(error.downcast_ref(), Some(StoreError::InUse { .. })) && began.elapsed() < START_LIMIT =>
-            {
-                std::thread::sleep(START_LIMIT / 50);
-            }
-            outcome => return outcome,
-        }
-    }
+    outwait_lock(|| offer(place, terms, source, parcel.clone()))
 }
 
 fn offer(place: &Place, terms: Option<&Terms>, source: &Source, parcel: OpenParcel) -> Result<(ImportReport, Status)> {
