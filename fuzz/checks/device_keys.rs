@@ -1,8 +1,8 @@
-//! Key files, and the headers that carry a key to devices.
+//! Key files, the bundles and headers that carry a key to devices, and encrypted steps.
 
 use std::sync::LazyLock;
 
-use driftcast_secret::{DeviceKey, MasterKey, Serial};
+use driftcast_secret::{DeviceKey, Evictions, MasterKey, Secrets, Serial};
 
 use super::{Edit, edited, input};
 
@@ -28,6 +28,16 @@ pub fn device_keys(data: &[u8]) {
     for header in [&edited(header, &edits), data] {
         assert!(kept.unwrap(header).ok().is_none_or(|key| key == KEY));
         assert!(evicted.unwrap(header).is_err());
+    }
+    let mut evictions = Evictions::default();
+    evictions.evict(&[evicted.serial()].into(), master);
+    let generation = Some(evictions.generation(master));
+    for bundle in [&edited(&evictions.to_bundle(master), &edits), data] {
+        assert!(Evictions::read(bundle, master).is_none_or(|read| read.serials() == evictions.serials()));
+        assert!(!Secrets::default().with_keys(evicted, bundle, &[]).can_read(generation));
+        let secrets = Secrets::of_device(true, data).with_keys(kept, bundle, &[]);
+        let cipher = secrets.cipher(&"a".parse().unwrap(), generation).unwrap_or_default();
+        assert!(cipher.decrypt_steps(data.to_vec().into()).len() <= data.len());
     }
     if let Ok(read) = DeviceKey::parse(&edited(kept.to_text().as_bytes(), &edits)) {
         assert_eq!(read.to_text(), kept.to_text());

@@ -37,3 +37,5 @@ pub use driftcast_base::{
 #[cfg(feature = "std")]
 pub use driftcast_base::{Blob, ReadAt, is_cancelled};
 use driftcast_base::{encoding, hash, memo};
+#[cfg(feature = "std")]
+pub use driftcast_secret as secret;

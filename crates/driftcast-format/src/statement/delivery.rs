@@ -29,6 +29,7 @@ const GAPS: u32 = 19;
 const IS_CARRIED: u32 = 20;
 const IS_LIST: u32 = 21;
 const PATCHES_LINES: u32 = 23;
+const SECRET: u32 = 25;
 const IS_SMALL: u32 = 40;
 
 /// The payloads from which a release's bundle can be rebuilt.
@@ -57,6 +58,9 @@ pub struct Delivery {
     /// Whether some step patches a file by its lines. 0.2.0 cannot apply that, and this makes it ask for an upgrade.
     #[serde(skip)]
     pub patches_lines: bool,
+    /// Set in a secret class: the id of the generation of keys in which the bundle was chosen.
+    #[serde(skip)]
+    pub secret: Option<[u8; 6]>,
     /// Whether the class is meant for small devices too. See [`ReleaseBody::has_small_forms`](super::ReleaseBody::has_small_forms).
     #[serde(skip)]
     pub is_small: bool,
@@ -95,6 +99,7 @@ impl Delivery {
             is_carried,
             is_list,
             patches_lines,
+            secret: None,
             is_small: false,
         }
     }
@@ -207,6 +212,7 @@ impl Delivery {
         fields.put(IS_CARRIED, self.is_carried.then_some(()));
         fields.put(IS_LIST, self.is_list.then_some(()));
         fields.put(PATCHES_LINES, self.patches_lines.then_some(()));
+        fields.put(SECRET, self.secret);
         fields.put(IS_SMALL, self.is_small.then_some(()));
     }
 
@@ -223,6 +229,7 @@ impl Delivery {
             is_list: fields.take::<()>(IS_LIST)?.is_some(),
             patches_lines: fields.take::<()>(PATCHES_LINES)?.is_some(),
             is_small: fields.take::<()>(IS_SMALL)?.is_some(),
+            secret: fields.take(SECRET)?,
             ..Self::new(checkpoint, log_start, segments)
         };
         Ok((delivery, fields))

@@ -167,7 +167,7 @@ impl ReleaseBody {
 
     /// Whether it travels only in the forms that a small device can undo. A list that has outgrown those keeps its mark.
     pub fn has_small_forms(&self) -> bool {
-        self.is_small && self.len <= MAX_SMALL_BUNDLE_BYTES
+        self.is_small && self.secret.is_none() && self.len <= MAX_SMALL_BUNDLE_BYTES
     }
 
     /// Where it stands in its class's history.

@@ -100,22 +100,22 @@ impl ListFile {
         Ok(Self { blob, hasher, header, sorted: sorted.into(), changes: changes.into(), limit_bytes })
     }
 
-    /// The file that `open` gives, if that has this hash. Nothing is read if `earlier` is that file, and only the end if it
+    /// The file that `open` gives, if its hash `is_signed`. Nothing is read if `earlier` is that file, and only the end if it
     /// is that file's start.
     pub fn signed(
         earlier: Option<Self>,
-        sha256: &[u8; 32],
+        is_signed: impl Fn([u8; 32]) -> bool,
         open: impl FnOnce() -> Result<Blob, ListError>,
     ) -> Result<Self, ListError> {
-        if let Some(same) = earlier.as_ref().filter(|earlier| earlier.sha256() == *sha256) {
+        if let Some(same) = earlier.as_ref().filter(|earlier| is_signed(earlier.sha256())) {
             return Ok(same.clone());
         }
         let blob = open()?;
-        match earlier.filter(|earlier| earlier.sha256_as_start_of(&blob) == Some(*sha256)) {
+        match earlier.filter(|earlier| earlier.sha256_as_start_of(&blob).is_some_and(&is_signed)) {
             Some(earlier) => earlier.extended(blob),
             None => Self::open(blob),
         }
-        .and_then(|file| if file.sha256() == *sha256 { Ok(file) } else { Err(ListError::Damaged) })
+        .and_then(|file| if is_signed(file.sha256()) { Ok(file) } else { Err(ListError::Damaged) })
     }
 
     fn sha256_as_start_of(&self, longer: &Blob) -> Option<[u8; 32]> {

@@ -232,6 +232,8 @@ impl Unsynced<'_> {
 pub enum Access {
     /// Everyone, within the process's umask.
     Public,
+    /// The owner, and for reading the owner's group: mode 0640, or 0750 for a directory.
+    Group,
     /// The owner alone: mode 0600, or 0700 for a directory.
     Private,
 }

@@ -12,7 +12,7 @@ use driftcast_core::lists::{Answer, Doubt, ListReader, Verdict};
 use driftcast_core::node::Status;
 use driftcast_core::patch::list::Id;
 use driftcast_core::{ClassName, MAX_CLASSES, Uptime, Version};
-use driftcast_store::{Disk, Paths, RealDisk, locked};
+use driftcast_store::{Disk, Paths, RealDisk, locked, saved_secrets};
 
 use crate::host::uptime;
 
@@ -125,7 +125,9 @@ impl Lists {
             let read = (self.news.load(Ordering::Acquire), uptime());
             let status = source.status();
             if let Ok(status) = &status {
-                view.reader.follow(status, |class| RealDisk.open(&self.paths.active(class)));
+                let has_secrets = status.classes.values().any(|class| class.secret.is_some());
+                let secrets = if has_secrets { saved_secrets(&RealDisk, &self.paths) } else { Default::default() };
+                view.reader.follow(status, &secrets, |class| RealDisk.open(&self.paths.active(class)));
                 view.read = Some(read);
             }
             view.failure = status.err().map(|error| format!("{error:#}"));

@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use bytes::Bytes;
 
 use crate::payload::PayloadId;
+use crate::secret::Secrets;
 use crate::statement::{Draw, Release, Trust};
 use crate::storage::{Cached, Draft, Key, RisenFloor, Storage, StorageError, VerifiedBundle};
 use crate::{Blob, ClassName, Timestamp};
@@ -172,6 +173,10 @@ impl Storage for Overlay<'_> {
 
     fn is_none_yet(&self, release: &Release) -> bool {
         self.disk.is_none_yet(release)
+    }
+
+    fn secrets(&self) -> Secrets {
+        self.disk.secrets()
     }
 
     fn has_check(&self, class: &ClassName) -> bool {

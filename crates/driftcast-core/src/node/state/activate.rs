@@ -103,6 +103,10 @@ impl State {
             Installed::Unfinished(task) => self.go_on(&release, *task),
             Installed::Discarded => {}
             Installed::Active => self.activated(now, release, true),
+            Installed::Keys(secrets) => {
+                self.learn_secrets(secrets);
+                self.activated(now, release, true);
+            }
             Installed::NoneYet => self.activated(now, release, false),
             Installed::Rejected(reason) => {
                 let message = format!("{} version {} is rejected: {reason}", release.class, release.version);

@@ -8,6 +8,7 @@ mod fountain;
 mod in_between;
 mod replan;
 mod rollouts;
+mod secrets;
 mod sheltered;
 mod take_back;
 mod upkeep;
@@ -38,6 +39,7 @@ use super::plan::{Setbacks, Wanted};
 use super::timers::Timer;
 use super::{Profile, heard_file, status, witnesses};
 use crate::parcel::{Candidate, OpenParcel};
+use crate::secret::Secrets;
 use crate::statement::Statement;
 use crate::storage::{Cached, Recovered};
 use crate::{Now, Uptime};
@@ -62,6 +64,7 @@ pub struct State {
     pub spring: Spring,
     files: Files,
     fresh_draw: Option<draw::FreshDraw>,
+    secrets: Secrets,
     setbacks: Setbacks,
     vain_writes: VainWrites,
     upkeep: Upkeep,
@@ -83,7 +86,7 @@ pub struct State {
 }
 
 impl State {
-    pub fn restore(config: Profile, recovered: Recovered, seed: u64, now: Now) -> Self {
+    pub fn restore(mut config: Profile, recovered: Recovered, seed: u64, now: Now) -> Self {
         let Recovered {
             trust,
             floor,
@@ -96,10 +99,12 @@ impl State {
             notes,
             heard,
             fountain,
+            secrets,
             spare_clock,
             boot,
             fatal,
         } = recovered;
+        config.classes = secrets::with_key_class(config.classes.take(), &secrets);
         let has_run = notes.is_some() || !releases.is_empty() || !floor.versions.is_empty();
         let [notes, spare] =
             [notes, spare_clock].map(|it| it.and_then(|bytes| Notes::from_bytes(&bytes)).unwrap_or_default());
@@ -147,6 +152,7 @@ impl State {
             dues: Dues::default(),
             files,
             fresh_draw: None,
+            secrets,
             setbacks,
             vain_writes,
             upkeep,

@@ -30,6 +30,7 @@ impl State {
     pub(super) fn replan(&mut self, now: Now) {
         self.agenda.plan_is_stale = false;
         self.agenda.jobs.reconsider();
+        self.review_secret_classes();
         self.measure_ways_back();
         self.judge_rollouts(now.uptime);
         self.sort_in_between(now.uptime);
@@ -169,6 +170,7 @@ impl State {
         if self.setbacks.rejection(&release).is_some_and(|rejection| rejection.retry_at > now.uptime)
             || !payloads.iter().all(|spec| self.payloads.is_whole(spec.id))
             || !self.catalog.vouches_for(class, &release)
+            || !class.can_read(&release)
             || release.version.epoch() > self.files.saved_epoch
         {
             return;

@@ -230,14 +230,19 @@ impl<'a> DemandBuilder<'a> {
             until_bytes = own.all(|(_, sent_bytes)| *sent_bytes < bytes).then_some(bytes);
             most_share = until_bytes.map_or(SHORTCUT_SHARE, |_| 1.0);
         }
-        let traffic = Traffic::of(urgent_s < URGENT_S && role != Role::Passed(Sequel::Dear));
+        let needed_s = if release.is_keys() { self.urgency.secret_age_s() } else { f64::INFINITY };
+        let traffic = Traffic::of(urgent_s.min(needed_s) < URGENT_S && role != Role::Passed(Sequel::Dear));
         let alone = || Item { until_bytes, ..Item::of(release.statement(), traffic) };
         let part = if matches!(role, Role::Passed(_)) { PASSED_PART } else { 1.0 };
         let urgent = self.waiting_for(urgent_s, part).map(|group| (group, most_share));
         // The release that has passed such a shortcut has the minimum shares.
         let typical = (role != Role::Shortcut(Sequel::Bearable)).then(|| self.typical(release, role, urgent_s));
         if release.len > 0 {
-            let rungs = typical.map_or(Vec::new(), |it| ladder::rungs(release, it, self.view, self.terms.listeners));
+            let mut rungs =
+                typical.map_or(Vec::new(), |it| ladder::rungs(release, it, self.view, self.terms.listeners));
+            // However old an eviction is, whoever has slept through it needs the keys on the way to a secret revocation.
+            let sleepers = Group { rank: Rank::OnTheWay, is_young: needed_s < PROMISE_S, ..BACKLOG };
+            rungs.extend((needed_s < NEWS_S).then(|| Rung::whole(sleepers)));
             self.add_payloads(release, role, &alone, &rungs, urgent);
         }
         if release.is_staged() {

@@ -19,6 +19,11 @@ pub struct Rung {
 }
 
 impl Rung {
+    /// Listeners who need the whole bundle.
+    pub fn whole(group: Group) -> Self {
+        Self { group, last_bytes: None }
+    }
+
     /// What they lack of one of the release's [`payloads`].
     pub fn lacked(&self, release: &Release, spec: &PayloadSpec, newer_bytes: u64) -> u64 {
         match self.last_bytes {
@@ -62,7 +67,7 @@ pub fn rungs(release: &Release, typical: Group, view: View<'_>, listeners: Liste
     // Very few have begun with a version that was undone, so they slow a step that many lack only for its first ten minutes.
     let stranded = if typical_bytes == 0 || typical.is_young { fewer } else { Group { rank: behind.rank, ..fewer } };
     let whole = is_stranding.then_some(stranded).or((!listeners.are_enrolled).then_some(behind));
-    last.chain(whole.map(|group| Rung { group, last_bytes: None })).collect()
+    last.chain(whole.map(Rung::whole)).collect()
 }
 
 /// What a listener needs of `release` that lacks only its revocation. `None` if that is mostly routine steps, or unknown.

@@ -66,6 +66,12 @@ impl<'a> Urgency<'a> {
         release.urgent_at().map_or(f64::INFINITY, |at| self.signed_age_s(release, at))
     }
 
+    /// The age of the newest revocation that a listener can read only with the key class.
+    pub fn secret_age_s(&self) -> f64 {
+        let newest = self.catalog.classes.values().flat_map(|class| &class.newest);
+        newest.filter(|it| it.generation().is_some()).map(|it| self.urgent_age_s(it)).fold(f64::INFINITY, f64::min)
+    }
+
     /// The roots after the first, oldest first, each with its age.
     pub fn roots(&self) -> impl Iterator<Item = (&'a Statement, f64)> {
         let trust = &self.catalog.trust;
