@@ -150,6 +150,19 @@ fn a_small_revocation_costs_one_frame_and_an_acknowledgement() {
     }
 }
 
+/// The checkpoint moves several times, and the log loses its start.
+#[test]
+fn every_capsule_of_a_long_stream_can_be_opened() {
+    let mut yard = Yard::new();
+    for count in 1..=50 {
+        yard.publish(400, true);
+        yard.run(1);
+        let is_push = |frame: &&Vec<u8>| matches!(Control::parse(frame), Some(Control::Push { .. }));
+        assert_eq!(yard.trucks[1].down.iter().filter(is_push).count(), count);
+        yard.assert_all_current_without_links();
+    }
+}
+
 #[test]
 fn longer_releases_and_two_in_a_row_need_no_link() {
     let mut yard = Yard::new();
