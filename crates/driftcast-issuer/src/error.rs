@@ -24,6 +24,8 @@ pub(crate) const OUTRUN: &str = "other writers keep coming first";
 #[allow(missing_docs, reason = "each variant's message describes it")]
 pub enum IssuerError {
     #[error(transparent)]
+    Secret(#[from] crate::SecretRefusal),
+    #[error(transparent)]
     Opa(#[from] crate::guard::opa::Refusal),
     #[error(transparent)]
     Edit(#[from] crate::EditRefusal),

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use driftcast_format::{Bytes, sha256};
+use driftcast_format::Bytes;
 use driftcast_patch::list::{self, Editor, Files, Id, ListFile};
 use driftcast_store::locked;
 
@@ -216,23 +216,24 @@ impl Attempt<'_> {
         };
 
         let (files, is_unsettled) = (editor.files().clone(), base.is_unsettled && doubt.is_none());
-        let (hashes, old) = ([sha256(&files.base), sha256(&files.urgent)], [base.sha256(), urgent.sha256()]);
+        let (mut hashes, old) =
+            ([self.hash(base, &files.base), self.hash(urgent, &files.urgent)], [base.sha256(), urgent.sha256()]);
         let needs_check = (base.needs_check() && !is_checked) || self.may_lack_changes();
         let coverage = Some(Coverage { needs_check, ..self.coverage(base, self.may_yet_be_listed(&removed)) });
         // The base's coverage says that both files are done, so the urgent one goes first. A new list has no devices
         // to mislead, and exists from its base on.
         let is_first = base.own.is_none();
         if Some(hashes[1]) != old[1] && !is_first {
-            self.publish(Kind::Upkeep, files.urgent.clone(), self.urgent_coverage())?;
+            hashes[1] = self.publish(Kind::Upkeep, files.urgent.clone(), self.urgent_coverage())?;
         }
         free_urgent_part();
         if Some(hashes[0]) != old[0] || is_unsettled {
-            self.publish(Kind::Base, files.base, coverage.clone())?;
+            hashes[0] = self.publish(Kind::Base, files.base, coverage.clone())?;
         } else {
             self.cover(&self.standing.base, coverage.as_ref(), &hashes[1])?;
         }
         if Some(hashes[1]) != old[1] && is_first {
-            self.publish(Kind::Additions, files.urgent, coverage)?;
+            hashes[1] = self.publish(Kind::Additions, files.urgent, coverage)?;
         }
         *locked(&self.list.signing.editor) = Some((hashes, editor));
         Ok(if has_bulk { Then::DemandBase } else { Then::Done })
@@ -335,11 +336,11 @@ impl Attempt<'_> {
 
     fn finish_urgent_part(&mut self, kind: Kind, editor: Editor, coverage: Option<Coverage>) -> Result<Then> {
         let (part, file) = (&self.standing.urgent, editor.files().urgent.clone());
-        let hash = sha256(&file);
+        let hash = self.hash(part, &file);
         if Some(hash) == part.sha256() && !(part.is_unsettled && self.doubt.is_none()) {
             return self.cover(part, coverage.as_ref(), &hash).map(|()| Then::Done);
         }
-        self.publish(kind, file, coverage)?;
+        let hash = self.publish(kind, file, coverage)?;
         let mut cached = locked(&self.list.signing.editor);
         let has_same_base = |(_, old): &&mut (_, Editor)| old.files().base.as_ptr() == editor.files().base.as_ptr();
         if let Some((hashes, old)) = cached.as_mut().filter(has_same_base) {
@@ -378,7 +379,14 @@ impl Attempt<'_> {
         Known { resumes: *resumes, tallies: locked(&self.list.book).without_losses(self.tallies.clone(), tallies) }
     }
 
-    fn publish(&mut self, kind: Kind, file: Bytes, coverage: Option<Coverage>) -> Result<()> {
+    /// The hash that the part's own release has if it is of `file`. That of a secret list changes with each eviction.
+    fn hash(&self, part: &Part<'_>, file: &[u8]) -> Hash {
+        let shelf = Shelf::of_newest(&self.machine.stores, part.class, None);
+        part.own.and_then(|(_, own)| build::hash_as_in(own, file, &shelf)).unwrap_or_default()
+    }
+
+    /// Returns the hash that the release has.
+    fn publish(&mut self, kind: Kind, file: Bytes, coverage: Option<Coverage>) -> Result<Hash> {
         let Standing { ledger, base, urgent, .. } = &self.standing;
         let part = if kind == Kind::Base { base } else { urgent };
         let may_clear = matches!(kind, Kind::UrgentChanges | Kind::Upkeep);
@@ -390,8 +398,10 @@ impl Attempt<'_> {
         let log_note = self.work.note().filter(|_| !matches!(kind, Kind::Notice | Kind::Upkeep));
         let machine = &Machine { log_note, ..self.machine.clone() };
         let (start, now) = (publish::list::start(machine, part.class), (self.clock)());
-        self.made.push(publish::decide(machine, &start, &Decision { content, urgent, now }, &|_| ())?);
-        Ok(())
+        let publication = publish::decide(machine, &start, &Decision { content, urgent, now }, &|_| ())?;
+        let hash = publication.release.sha256;
+        self.made.push(publication);
+        Ok(hash)
     }
 
     /// Notes that a part needs no change for the work.

@@ -4,18 +4,20 @@
 
 use driftcast_format::parcel::Parcel;
 use driftcast_format::payload::PayloadSpec;
+use driftcast_format::secret::Secrets;
 use driftcast_format::{Bytes, Timestamp, sha256};
 
 use super::attempt::ids_in;
 use super::coverage::Coverage;
 use super::{Change, List, Order, Pace};
 use crate::replica::state::State;
+use crate::secrets::secrets;
 use crate::{IssuerError, Result, build};
 
 /// What the log calls the source of such ids. No service's name has a colon.
 const SERVICE: &str = "restore:fleet";
 
-struct Relayed<'a>(&'a Parcel);
+struct Relayed<'a>(&'a Parcel, Secrets);
 
 impl build::Shelf for Relayed<'_> {
     fn payload(&self, spec: &PayloadSpec) -> Option<Bytes> {
@@ -29,6 +31,10 @@ impl build::Shelf for Relayed<'_> {
 
     fn has_answered(&self) -> bool {
         true
+    }
+
+    fn secrets(&self) -> Secrets {
+        self.1.clone()
     }
 }
 
@@ -48,7 +54,9 @@ impl List {
         let signed = self.editor(&self.machine, &standing, false)?.ok();
         for (part, pace) in [(&self.urgent_part, Pace::Urgent), (&self.name, Pace::Routine)] {
             for release in standing.forgotten(part) {
-                let Some(file) = build::bundle_of(release, &Relayed(relayed)) else { continue };
+                let Some(file) = build::bundle_of(release, &Relayed(relayed, secrets(&self.machine.stores))) else {
+                    continue;
+                };
                 let mut ids = Vec::from_iter(ids_in(file, pace == Pace::Routine));
                 ids.retain(|id| match pace {
                     Pace::Urgent => signed.as_ref().is_none_or(|signed| !signed.contains(id)),

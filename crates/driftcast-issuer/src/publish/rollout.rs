@@ -187,6 +187,9 @@ pub(super) fn standing(
     if machine.consent.small.is_some_and(|is_small| is_small != release.is_small) {
         return Ok(None);
     }
+    if machine.secrecy == crate::secrets::Secrecy::Secret {
+        return Ok(None);
+    }
     // Publishing a bundle again is the way to put back its files.
     for asked in release.staged().filter(|_| terms.is_some()).into_iter().chain([release]) {
         if !has_payloads(machine, entry, asked)? {

@@ -6,7 +6,7 @@ use super::rollout::RolloutRefusal;
 use super::{Basis, Content, refused};
 use crate::replica::machine::Machine;
 use crate::replica::shelf::Shelf;
-use crate::{IssuerError, Result};
+use crate::{IssuerError, Result, SecretRefusal};
 
 /// The devices that a release is for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -30,6 +30,7 @@ pub(super) fn size(
     let len = bundle.len() as u64;
     match content {
         _ if !machine.consent.small.unwrap_or(was_small) => Ok(Size::Any),
+        _ if basis.generation.is_some() => Err(SecretRefusal::Small(shelf.class.clone()).into()),
         _ if basis.terms.is_some() => Err(refused(shelf.class)(RolloutRefusal::Small)),
         _ if len <= MAX_SMALL_BUNDLE_BYTES => Ok(Size::Small),
         Content::List(_) => Ok(Size::Outgrown),

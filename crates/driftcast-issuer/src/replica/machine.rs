@@ -28,6 +28,7 @@ use crate::error::{At, OUTRUN};
 use crate::files::{self, Found};
 use crate::history::{Lane, MachineId};
 use crate::keys::Keyring;
+use crate::secrets::Secrecy;
 use crate::store::{Head, Store};
 use crate::tenure::Tenure;
 use crate::{Consent, IssuerError, Paths, Result};
@@ -51,6 +52,7 @@ pub(crate) struct Machine {
     /// The operator's reason for whatever it logs.
     pub log_note: Option<Note>,
     pub consent: Consent,
+    pub secrecy: Secrecy,
     /// How long an urgent decision may go on losing races for the head.
     pub race_limit: Option<Duration>,
     /// Whether a standby did not answer the call that came before this decision.

@@ -24,6 +24,7 @@ mod publishing;
 mod recovery;
 mod rollbacks;
 mod rollouts;
+mod secrets;
 mod shortcuts;
 mod signers;
 mod small;

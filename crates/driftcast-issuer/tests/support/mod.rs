@@ -93,6 +93,11 @@ impl Rig {
         named
     }
 
+    /// The machine, whose publications and new lists are secret.
+    pub fn secretly(self) -> Self {
+        Self { issuer: self.issuer.clone().secretly(), ..self }
+    }
+
     fn beside(&self, disk: FakeDisk, issuer: Issuer) -> Self {
         let rng = RefCell::new(self.rng.borrow_mut().fork());
         Self { disk, paths: self.paths.clone(), issuer, clock: self.clock.clone(), rng }

@@ -22,6 +22,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use driftcast_core::ClassName;
+use driftcast_core::secret::DeviceKey;
 use driftcast_core::statement::{GroupName, TrustFile};
 use driftcast_store::{Enrolment, Paths, RealDisk, Store};
 use tracing::level_filters::LevelFilter;
@@ -66,6 +67,10 @@ pub struct InitArgs {
     /// The fleet's trust.json, from the issuer
     #[arg(long, value_name = "FILE")]
     pub trust: PathBuf,
+
+    /// This device's key for secret classes, from `issuer device-key`. The device keeps a copy, in place of any other
+    #[arg(long, value_name = "FILE")]
+    pub key: Option<PathBuf>,
 
     #[command(flatten)]
     pub keep: Keep,
@@ -155,18 +160,29 @@ impl Command {
     }
 }
 
+/// The files that `init` is given.
+struct Papers {
+    trust: TrustFile,
+    key: Option<DeviceKey>,
+}
+
 impl InitArgs {
     /// Checks the arguments, and changes nothing.
-    fn read(&self) -> Result<(TrustFile, Paths)> {
-        let file = files::read_trust_file(&self.trust)?;
+    fn read(&self) -> Result<(Papers, Paths)> {
+        let trust = files::read_trust_file(&self.trust)?;
+        let key = self.key.as_deref().map(files::read_device_key).transpose()?;
         self.checks.validate(&self.keep.class)?;
-        Ok((file, self.place.paths_to_claim(&self.trust)?))
+        Ok((Papers { trust, key }, self.place.paths_to_claim(&self.trust)?))
     }
 
     /// This process has `reached` the device that the user calls `paths`.
-    fn enrol(&self, file: &TrustFile, paths: &Paths, reached: &Paths) -> Result<Enrolment> {
+    fn enrol(&self, papers: &Papers, paths: &Paths, reached: &Paths) -> Result<Enrolment> {
         control::refuse_daemon(&reached.data)?;
-        let enrolment = Store::enrol_from(&RealDisk, reached, file)?;
+        let enrolment = Store::enrol_from(&RealDisk, reached, &papers.trust)?;
+        if let Some(key) = &papers.key {
+            Store::give_key(&RealDisk, reached, key)?;
+            crate::services::api::token::make(&reached.data)?;
+        }
         settings::remember(&reached.data, paths, &self.keep.config(), self.place.floor.is_some())?;
         self.checks.remember(&reached.data)?;
         crate::link::keep_spares(&reached.data);
@@ -175,10 +191,10 @@ impl InitArgs {
 }
 
 fn init(args: &InitArgs) -> Result<()> {
-    let (file, paths) = args.read()?;
+    let (papers, paths) = args.read()?;
     let makes_floor = MakesFloor(args.place.has_chosen(&paths));
-    let enrolment = as_owner(&paths, makes_floor, |reached| args.enrol(&file, &paths, reached))?;
-    let (data, floor, fleet) = (paths.data.display(), paths.floor.display(), file.trust.fleet());
+    let enrolment = as_owner(&paths, makes_floor, |reached| args.enrol(&papers, &paths, reached))?;
+    let (data, floor, fleet) = (paths.data.display(), paths.floor.display(), papers.trust.trust.fleet());
     match enrolment {
         Enrolment::Fresh => println!("{data} is enrolled in fleet {fleet}; its floor is in {floor}"),
         Enrolment::AlreadyEnrolled => println!("{data} was already enrolled in fleet {fleet}, and keeps its floor"),

@@ -14,6 +14,7 @@ mod rollout;
 mod roots;
 mod run;
 mod schedule;
+mod secrets;
 mod standby;
 mod status;
 mod troubles;
@@ -70,6 +71,12 @@ pub enum Command {
     Rotate(roots::RotateArgs),
     /// Rotate after a theft, sign again only what is trusted, and name the classes that may hold a thief's release
     Revoke(roots::RevokeArgs),
+    /// Write the key with which one device reads secret classes; nothing is recorded
+    DeviceKey(secrets::DeviceKeyArgs),
+    /// Cut devices off for good from whatever secret classes get from now on
+    Evict(secrets::EvictArgs),
+    /// Make a new master key for secret classes, after a theft or a loss; every device then needs a new key
+    ReplaceMasterKey(secrets::ReplaceArgs),
     /// Make a secret key for a root holder, a delegate or an approver, and print its public key
     Keygen(init::KeygenArgs),
     /// Show a proposed root, and sign it with root keys; needs no issuer directory
@@ -105,6 +112,9 @@ impl Command {
             Self::Export(args) => args.run(),
             Self::Rotate(args) => args.run(),
             Self::Revoke(args) => args.run(),
+            Self::DeviceKey(args) => args.run(),
+            Self::Evict(args) => args.run(),
+            Self::ReplaceMasterKey(args) => args.run(),
             Self::Keygen(args) => args.run(),
             Self::Sign(args) => args.run(),
             Self::Accept(args) => args.run(),

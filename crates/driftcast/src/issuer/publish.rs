@@ -139,6 +139,9 @@ impl DecisionArgs {
             }
             publication => publication?,
         };
+        if publication.release.generation().is_some() && (issuer.is_without_store() || self.was_outrun.get()) {
+            eprintln!("warning: a device can read this if only another machine of the bucket has evicted it");
+        }
         self.was_unchanged.set(!publication.is_new);
         Ok(Some(announce(publication)))
     }
@@ -326,6 +329,10 @@ pub struct PublishArgs {
     #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     small: Option<bool>,
 
+    /// Encrypt it, so that only devices with a key can read it. The class stays secret from then on
+    #[arg(long, conflicts_with = "propose")]
+    secret: bool,
+
     /// Sign the content of a gzip file, and not the file itself
     #[arg(long)]
     decompress: bool,
@@ -354,7 +361,10 @@ impl PublishArgs {
             small: self.small,
             ..Consent::default()
         };
-        self.decision.with_issuer(consent, |issuer| self.publish(issuer))
+        self.decision.with_issuer(consent, |issuer| match self.secret {
+            true => self.publish(&issuer.clone().secretly()),
+            false => self.publish(issuer),
+        })
     }
 
     fn publish(&self, issuer: &Issuer) -> Result<()> {
@@ -390,6 +400,9 @@ impl PublishArgs {
             };
             let candidate = Candidate { class, bundle: &bundle, previous_len, classes: &classes };
             guard::check(&candidate, allow).with_context(named)?;
+            if self.secret && terms.is_none() && !self.decision.dry_run {
+                super::secrets::begin(&issuer.clone().with_note(None))?;
+            }
             Ok(match terms {
                 Some(terms) => Content::Staged(bundle.clone(), terms),
                 None => Content::Bundle(bundle.clone()),
@@ -553,7 +566,7 @@ fn wait_for_clock(version: Version) {
 }
 
 /// A size, and the least time that it takes on the slowest link.
-fn airtime(bytes: u64) -> String {
+pub(super) fn airtime(bytes: u64) -> String {
     let time = match (bytes * 8) as f64 / SLOW_LINK_BPS as f64 {
         seconds @ ..120.0 => format!("{seconds:.1} s"),
         seconds @ ..7200.0 => format!("{:.1} min", seconds / 60.0),

@@ -46,9 +46,9 @@ impl Embedded {
     pub fn enrol(config: &Path) -> Result<()> {
         run_args(config)?;
         let args: InitArgs = read("init", config)?;
-        let (file, paths) = args.read()?;
+        let (papers, paths) = args.read()?;
         refuse_others(&paths)?;
-        args.enrol(&file, &paths, &paths).map(drop)
+        args.enrol(&papers, &paths, &paths).map(drop)
     }
 
     /// Starts the daemon that `driftcast device run --config FILE` would run, on threads of its own.

@@ -52,6 +52,10 @@ pub struct InitArgs {
     /// Take each line as an id, even one with quotes, commas or a `#`
     #[arg(long)]
     verbatim: bool,
+
+    /// Encrypt it, so that only devices with a key can read it
+    #[arg(long)]
+    secret: bool,
 }
 
 impl InitArgs {
@@ -61,6 +65,8 @@ impl InitArgs {
         ids.sort_unstable();
         ids.dedup();
         let given = ids.len();
+        let issuer =
+            if self.secret { crate::issuer::secrets::begin(&issuer).map(|()| issuer.secretly())? } else { issuer };
         let (list, _) = issuer.create_list(&self.class, &user(), ids, &now)?;
         let left = list.ids().len().saturating_sub(given);
         if left > 0 {

@@ -9,7 +9,7 @@ mod imports;
 mod lookups;
 mod opa;
 mod outside;
-mod rig;
+pub mod rig;
 mod rollouts;
 mod status;
 mod stopping;
