@@ -71,6 +71,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [The daemon's threads, naps and allocator](daemon-loop.md)
 - [Why 8 MB over loopback took twice as long as in format 1](loopback.md)
 - [Reloading a daemon's settings](reloading.md)
+- [A device inside a C program](c-library.md)
 - [Running a hook at least once](hooks.md)
 - [Serving bundles to OPA](serving-bundles.md)
 - [What OPA has in force, and what a retirement removes](opa-retirements.md)
