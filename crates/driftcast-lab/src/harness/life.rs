@@ -10,6 +10,7 @@ use driftcast_issuer::Issuer;
 use driftcast_store::{Store, settle};
 
 use super::Device;
+use super::asker::Asker;
 use super::carrying::Carrying;
 use super::device::Program;
 use super::script::Step;
@@ -204,10 +205,14 @@ impl Device {
         if setup.scenario.group(self.id).is_some_and(|group| group.kind == crate::scenario::Kind::Roadside) {
             node.start_counting(self.clocks.now(now_us));
         }
-        Ok(Box::new(Program { node, store: Arc::new(store), links: Vec::new(), carrying: Carrying::default() }))
+        let taken =
+            setup.scenario.lists.iter().enumerate().filter(|it| setup.scenario.takes(self.id, it.1.class.as_str()));
+        let askers = taken.map(|(number, list)| Asker::new(number, list)).collect();
+        Ok(Box::new(Program { node, store: Arc::new(store), links: Vec::new(), carrying: Carrying::default(), askers }))
     }
 
     fn record_status(&mut self, now_us: u64) {
+        self.record_answers(now_us);
         let Some(program) = &self.program else { return };
         let (status, setup) = (program.node.status(self.clocks.now(now_us)), self.setup.clone());
         for class in

@@ -3,9 +3,11 @@
 //!
 //! It has no clock, thread or network. The simulator and the real fleet both drive it.
 
+mod asker;
 mod attacker;
 mod budgets;
 mod carrying;
+mod clerk;
 mod clocks;
 mod decisions;
 mod device;

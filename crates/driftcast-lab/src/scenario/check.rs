@@ -10,7 +10,7 @@ use super::STAMPED_STOCK;
 use super::link::{Access, Link};
 use super::{
     Action, Behaviour, Bundle, BundleSpec, DEFAULT_STAMP_BITS, DEFAULT_SYNC_US, DeviceId, Fault, FaultSpec, Files,
-    Group, GroupSpec, HostileSpec, Kind, LinkSpec, MAX_DEVICES, Rollout, Roster, Scenario, Spec, micros, share,
+    Group, GroupSpec, HostileSpec, Kind, LinkSpec, List, MAX_DEVICES, Rollout, Roster, Scenario, Spec, micros, share,
 };
 
 const MTU_RANGE: std::ops::RangeInclusive<usize> = 200..=65_000;
@@ -74,6 +74,7 @@ pub(super) fn check(spec: Spec, files: Files, place: &mut Place) -> Result<Scena
         groups: Vec::new(),
         links: Vec::new(),
         bundles: Vec::new(),
+        lists: Vec::new(),
         unknown_keys: Vec::new(),
         hostile_tables: BTreeMap::new(),
         faults: BTreeMap::new(),
@@ -103,6 +104,10 @@ pub(super) fn check(spec: Spec, files: Files, place: &mut Place) -> Result<Scena
         *place = Place::Table("rotations", i);
         let at_us = micros(rotation.at_s)?;
         ensure!(rotation.stolen_s.map(micros).transpose()? < Some(at_us), "stolen_s must be earlier than at_s");
+    }
+    for (i, list) in spec.lists.iter().enumerate() {
+        *place = Place::Table("lists", i);
+        scenario.lists.push(List::read(&scenario, list)?);
     }
     Ok(scenario)
 }

@@ -24,7 +24,10 @@ pub struct Spec {
     pub stamped_forgeries: Option<u32>,
     pub devices: Vec<GroupSpec>,
     pub links: BTreeMap<String, LinkSpec>,
+    #[serde(default)]
     pub bundles: Vec<BundleSpec>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lists: Vec<ListSpec>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub hostile: Vec<HostileSpec>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -40,7 +43,8 @@ impl Spec {
     /// Lets the file be written to another folder than that of `source`, which it was read from.
     pub fn make_paths_absolute(&mut self, source: &Path) -> Result<()> {
         let source = std::path::absolute(source)?;
-        for file in self.bundles.iter_mut().map(|bundle| &mut bundle.file).chain([&mut self.contacts]) {
+        let lists = self.lists.iter_mut().flat_map(|list| [&mut list.file, &mut list.changes]);
+        for file in self.bundles.iter_mut().map(|bundle| &mut bundle.file).chain(lists).chain([&mut self.contacts]) {
             *file = source.with_file_name(&file).to_str().context("the scenario's path is not UTF-8")?.to_owned();
         }
         Ok(())
@@ -152,6 +156,15 @@ pub struct BundleSpec {
     /// Oldest first, and none after the class's next bundle, which ends the rollout.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub promotions: Vec<PromotionSpec>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ListSpec {
+    pub class: String,
+    /// The ids that every device has at the start, one to a line.
+    pub file: String,
+    /// A CSV file with a row for each change.
+    pub changes: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -170,7 +170,7 @@ fn check_learning(world: &World, place: Place, conducts: &[Conduct], arrivals: &
 }
 
 /// When the contact adds up to the allowance.
-fn deadline(contact: &[Range<Time>]) -> Time {
+pub(super) fn deadline(contact: &[Range<Time>]) -> Time {
     let mut left = ALLOWANCE;
     for span in contact {
         if left <= span.end - span.start {
@@ -182,7 +182,7 @@ fn deadline(contact: &[Range<Time>]) -> Time {
 }
 
 /// Whether the device lacks the release at the end, despite a full allowance since its last start.
-fn never_regained(world: &World, holders: &Sources, device: DeviceId) -> bool {
+pub(super) fn never_regained(world: &World, holders: &Sources, device: DeviceId) -> bool {
     let last = world.lives.at(device, world.duration);
     !holders.includes(last) && deadline(&holders.contact(device, |stay| stay.life as usize == last)) < NEVER
 }

@@ -146,7 +146,7 @@ impl Lives {
     }
 
     /// When the issuer can do what is asked for at this time.
-    fn due(&self, asked_us: u64) -> Time {
+    pub fn due(&self, asked_us: u64) -> Time {
         let life = self.spans[self.of(DeviceId::ISSUER)].iter().find(|life| life.end > asked_us as Time);
         life.map_or(NEVER, |life| life.start.max(asked_us as Time))
     }
