@@ -6,11 +6,9 @@ use std::sync::LazyLock;
 
 use clap::{ArgMatches, CommandFactory, FromArgMatches, Parser, Subcommand};
 use tracing::level_filters::LevelFilter;
-use tracing_subscriber::filter::filter_fn;
-use tracing_subscriber::fmt::writer::BoxMakeWriter;
-use tracing_subscriber::prelude::*;
 
 use crate::config::Rereader;
+use crate::logging::{self, LogFormat};
 pub use crate::secrets::without_secrets;
 pub use crate::terminal::{printable, tell};
 use crate::{config, device, list, manual, process};
@@ -28,6 +26,10 @@ pub struct Cli {
     /// How much to log on standard error: off, error, warn, info or debug
     #[arg(long, global = true, value_name = "LEVEL", default_value = "info")]
     log: LevelFilter,
+
+    /// How to write each line of the log
+    #[arg(long, global = true, value_name = "FORMAT", default_value = "text")]
+    log_format: LogFormat,
 
     #[command(subcommand)]
     command: Command,
@@ -100,16 +102,19 @@ pub fn main() -> anyhow::Result<ExitCode> {
         return process::act_as_init();
     }
     let (queue, _flushes_when_dropped) = is_daemon.then(process::log_queue).unzip();
-    tracing_subscriber::fmt()
-        .with_max_level(cli.log)
-        .with_target(false)
-        .with_writer(queue.map_or_else(|| BoxMakeWriter::new(std::io::stderr), BoxMakeWriter::new))
-        .log_internal_errors(false)
-        .finish()
-        // The S3 library tells of each of its retries, which would bury the line that names an outage.
-        .with(filter_fn(move |it| cli.log >= LevelFilter::DEBUG || !it.target().starts_with("object_store")))
-        .init();
-    match cli.command {
+    logging::start(cli.log, cli.log_format, queue);
+    match run(cli.command) {
+        // A collector of logs would drop a line of plain text, or take it for no error.
+        Err(error) if is_daemon && cli.log_format == LogFormat::Json && cli.log != LevelFilter::OFF => {
+            tracing::error!("{}", without_secrets(&format!("{error:#}")));
+            Ok(ExitCode::FAILURE)
+        }
+        outcome => outcome,
+    }
+}
+
+fn run(command: Command) -> anyhow::Result<ExitCode> {
+    match command {
         #[cfg(feature = "issuer")]
         Command::Issuer(command) => command.run(Rereader(Cli::command)),
         Command::Device(command) => command.run(Rereader(Cli::command)),

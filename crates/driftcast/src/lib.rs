@@ -68,6 +68,7 @@ mod host;
 mod issuer;
 pub mod link;
 mod list;
+mod logging;
 mod manual;
 mod mirror;
 mod process;

@@ -37,6 +37,7 @@ use crate::config::Rereader;
 use crate::daemon::{control, settings};
 use crate::files;
 use crate::link::LinkArgs;
+use crate::logging::LogFormat;
 use crate::services::{ApiArgs, checks::CheckArgs, hooks::HookArgs};
 
 const DEFAULT_STORAGE_CAP_MB: u64 = 256;
@@ -117,6 +118,9 @@ pub struct RunArgs {
 
     #[arg(from_global)]
     pub log: LevelFilter,
+
+    #[arg(from_global)]
+    pub log_format: LogFormat,
 }
 
 /// What a device keeps.

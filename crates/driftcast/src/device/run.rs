@@ -96,6 +96,7 @@ fn reread(rereader: Rereader, old: &RunArgs, [first, known]: [&Trust; 2]) -> Res
         ("memory-mb", new.memory_mb == old.memory_mb),
         ("battery", new.battery == old.battery),
         ("log", new.log == old.log),
+        ("log-format", new.log_format == old.log_format),
     ])?;
     let (setup, newest) = setup(&new)?;
     let (trust, file) = (&setup.trust, new.trust.display());

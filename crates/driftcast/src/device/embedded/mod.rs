@@ -164,6 +164,7 @@ fn run_args(config: &Path) -> Result<RunArgs> {
         battery: _,
         memory_mb: _,
         log: _,
+        log_format: _,
     } = &args;
     let given = crate::services::changed([
         ("api", api.api.is_none()),

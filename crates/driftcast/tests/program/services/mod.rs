@@ -2,6 +2,7 @@
 
 mod api;
 mod checks;
+mod collectors;
 mod fleet;
 mod hooks;
 mod host;
