@@ -49,6 +49,11 @@ impl ClassName {
         names.contains(self) || self.list_of().is_some_and(|list| names.contains(&list))
     }
 
+    /// The name that people know it by. Both classes of a list have the list's.
+    pub fn shown(&self) -> &str {
+        self.0.strip_suffix(URGENT_PART).unwrap_or(&self.0)
+    }
+
     /// The list whose urgent changes this class carries, if it is such a class.
     pub fn list_of(&self) -> Option<Self> {
         self.0.strip_suffix(URGENT_PART).map(|list| Self(list.into()))

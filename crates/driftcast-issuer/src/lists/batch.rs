@@ -50,10 +50,12 @@ pub(crate) type Stamp = u64;
 
 /// A state of a list, as somebody saw it. A removal takes back only the additions that this includes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Seen(
-    /// The last stamp of each stream, and how many batches that stands for.
-    pub(crate) BTreeMap<Stream, (Stamp, u64)>,
-);
+pub struct Seen {
+    /// The last stamp of each of the latest streams, and how many batches that stands for.
+    pub(crate) named: BTreeMap<Stream, (Stamp, u64)>,
+    /// The same for all other streams together, since each CI job that joins a bucket leaves one behind.
+    pub(crate) others: (Stamp, u64),
+}
 
 impl Seen {
     /// As text that fits in an HTTP header and a command line.
@@ -70,7 +72,7 @@ impl Seen {
     }
 
     pub(crate) fn includes(&self, stream: Stream, stamp: Stamp) -> bool {
-        self.0.get(&stream).is_some_and(|(last, _)| stamp <= *last)
+        stamp <= self.named.get(&stream).unwrap_or(&self.others).0
     }
 }
 
@@ -242,7 +244,7 @@ mod tests {
     #[test]
     fn a_tag_fits_only_its_own_list() {
         let [cards, badges] = ["cards", "badges"].map(|name| name.parse().unwrap());
-        let seen = Seen([(Stream { machine: [7; 6], slot: 2 }, (1 << 50, 9))].into());
+        let seen = Seen { named: [(Stream { machine: [7; 6], slot: 2 }, (1 << 50, 9))].into(), others: (5, 1) };
         let tag = seen.to_tag(&cards);
         assert_eq!([&cards, &badges].map(|list| Seen::from_tag(list, &tag)), [Some(seen), None]);
         assert_eq!(Seen::from_tag(&cards, &tag[..tag.len() - 1]), None);

@@ -66,7 +66,7 @@ use crate::error::At;
 use crate::replica::ledger::Ledger;
 use crate::replica::machine::Machine;
 
-/// So many processes of a machine can write at once. Each slot that is ever used makes a list's state tag longer.
+/// So many processes of a machine can write at once. Each slot that is ever used makes the issuer's state longer.
 const USUAL_SLOTS: u16 = 3;
 /// A writer takes a further slot each time that it has tried the others this often, since their holders may be paused.
 const TRIES_PER_SLOT: u16 = 200;

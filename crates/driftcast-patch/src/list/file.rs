@@ -148,7 +148,12 @@ impl ListFile {
         }
         let Some(index) = self.sorted.first_keys.count_up_to(key).checked_sub(1) else { return Ok(Entry::Absent) };
         let mut page = self.sorted.read(index, &self.blob)?;
-        while page.cursor.key.bytes() < key.bytes() && page.advance()? {}
+        while page.cursor.key.bytes() < key.bytes() {
+            page.skip_group_below(key);
+            if !page.advance()? {
+                break;
+            }
+        }
         let is_found = page.cursor.key.bytes() == key.bytes();
         Ok(if is_found { self.changes.unless_removed(page.slot) } else { Entry::Absent })
     }
@@ -217,6 +222,16 @@ struct OpenPage {
 }
 
 impl OpenPage {
+    /// Passes over the rest of the group, as far as the page has it, if its prefix is below that of `key`.
+    fn skip_group_below(&mut self, key: &Key) {
+        let (own, suffix_bytes) = (self.cursor.key.bytes(), self.cursor.suffix_bytes());
+        if !key.bytes().starts_with(&own[..own.len() - suffix_bytes]) {
+            let count = usize::from(self.cursor.left_in_group).min((self.bytes.len() - self.at) / suffix_bytes);
+            self.cursor.left_in_group -= count as u8;
+            (self.slot, self.at) = (self.slot + count as u32, self.at + count * suffix_bytes);
+        }
+    }
+
     /// Moves on to the next key, and says whether there is one.
     fn advance(&mut self) -> Result<bool, ListError> {
         let mut rest = &self.bytes[self.at..];

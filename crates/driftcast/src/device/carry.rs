@@ -109,6 +109,8 @@ fn bring(place: &Place, source: &Source, parcel: &OpenParcel, named: &str, terms
     // Only the disk can say what has happened. The node knows why something has not.
     let saved = place.inspect_running()?.state;
     let mut faults = unrelayed(place, parcel, &status, &saved);
+    let mut shown = status.clone();
+    shown.merge_lists();
     for (name, class) in &status.classes {
         let is_missed = |release: &&ReleaseBody| {
             class.state != ClassState::Relaying && !saved.active.iter().any(|active| stands_for(active, release))
@@ -116,16 +118,20 @@ fn bring(place: &Place, source: &Source, parcel: &OpenParcel, named: &str, terms
         match brought.get(name).filter(is_missed) {
             _ if matches!(source, Source::Newest) && class.state == ClassState::Waiting => faults.push(format!(
                 "{name} still waits, since these parcels do not show which version is its newest. Give the issuer's \
-                 newest parcel together with that of each delegate of {name}"
+                 newest parcel together with that of each delegate of {name}",
+                name = name.shown()
             )),
             Some(release) => {
                 faults.push(format!(
-                    "{name}: version {} is not active: {}",
+                    "{}: version {} is not active: {}",
+                    name.shown(),
                     release.version,
                     cause(release, class, &status)
                 ));
             }
-            None => source.say(format!("{name}: {}", outcome(class))),
+            None => {
+                shown.classes.get(name).into_iter().for_each(|class| source.say(format!("{name}: {}", outcome(class))))
+            }
         }
         if let Some(rollout) = &class.rollout {
             let is_brought = brought.get(name).is_some_and(|release| release.top_version() == rollout.version);
@@ -143,7 +149,9 @@ fn bring(place: &Place, source: &Source, parcel: &OpenParcel, named: &str, terms
     let taken = last_config(&place.data).config.classes;
     let is_unknown =
         |name: &&ClassName| !status.classes.contains_key(*name) && taken.as_ref().is_none_or(|all| name.is_among(all));
-    faults.extend(brought.keys().filter(is_unknown).map(|name| format!("{name}: its release was not accepted")));
+    faults.extend(
+        brought.keys().filter(is_unknown).map(|name| format!("{}: its release was not accepted", name.shown())),
+    );
     if saved.trust.epoch() < status.epoch || (report.accepted > 0 && faults.is_empty() && brought.is_empty()) {
         faults.extend(status.storage_trouble.iter().map(|trouble| format!("the file's news is not saved: {trouble}")));
     } else if let Some(trouble) = status.storage_trouble.as_ref().filter(|_| faults.is_empty()) {
@@ -153,6 +161,7 @@ fn bring(place: &Place, source: &Source, parcel: &OpenParcel, named: &str, terms
         let hint = "is the file from before a rotation, or from another fleet?";
         faults.insert(0, format!("{} statements were refused; {hint} The first: {reason}", report.refused.len()));
     }
+    faults.dedup();
     ensure!(faults.is_empty(), "{}", faults.join("\n"));
     Ok(())
 }

@@ -252,7 +252,9 @@ fn print_done(done: &str, lines: &str) -> Result<()> {
 }
 
 fn list(classes: &[ClassName]) -> String {
-    classes.iter().map(ClassName::as_str).collect::<Vec<_>>().join(", ")
+    let mut names = Vec::from_iter(classes.iter().map(ClassName::shown));
+    names.dedup();
+    names.join(", ")
 }
 
 fn date(unix_ms: i64) -> String {

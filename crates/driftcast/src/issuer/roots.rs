@@ -383,7 +383,7 @@ fn accept(issuer: &Issuer, proposal: &Proposal, unheard: bool) -> Result<()> {
     let mut out = Vec::new();
     show(&mut out, &rotation.candidates)?;
     writeln!(out, "fleet {}\n{}", rotation.trust.fleet(), describe_root(rotation.trust.root()))?;
-    for record in &rotation.resigned {
+    for record in rotation.resigned.iter().filter(|record| record.class.list_of().is_none()) {
         writeln!(out, "signed {} again, as version {}", record.class, record.version)?;
     }
     for (class, staged) in &rotation.ended_rollouts {

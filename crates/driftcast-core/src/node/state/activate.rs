@@ -91,7 +91,7 @@ impl State {
 
     fn note_broken(&mut self, release: &Release) {
         self.class_of(release).work.broken.insert(release.version);
-        let (class, version) = (&release.class, release.version);
+        let (class, version) = (release.class.shown(), release.version);
         let message = format!("the payloads of {class} version {version} do not give the bundle that was signed");
         self.agenda.report_trouble(message);
     }

@@ -124,14 +124,14 @@ impl State {
         for (id, class) in &mut self.catalog.classes {
             let short_bytes = short_of_memory.get(id).copied().unwrap_or(0);
             if std::mem::replace(&mut class.work.short_memory_bytes, short_bytes) == 0 && short_bytes > 0 {
-                let (name, version) = (&class.name, class.next_version());
+                let (name, version) = (class.name.shown(), class.next_version());
                 let message =
                     format!("{name} version {version} needs {short_bytes} bytes more memory than the limit leaves");
                 self.agenda.report_trouble(message);
             }
             let short_bytes = short.get(id).copied().unwrap_or(0);
             if std::mem::replace(&mut class.work.short_bytes, short_bytes) == 0 && short_bytes > 0 {
-                let (name, version) = (&class.name, class.next_version());
+                let (name, version) = (class.name.shown(), class.next_version());
                 let message =
                     format!("{name} version {version} needs {short_bytes} bytes more than the storage cap leaves");
                 self.agenda.report_trouble(message);
