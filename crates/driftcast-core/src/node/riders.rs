@@ -35,7 +35,7 @@ pub fn are_read(catalog: &Catalog) -> bool {
 /// The payloads of a release on whose symbols shards may ride: the newest, and a checkpoint that is not part of that.
 pub fn carriers_of(release: &Release) -> impl Iterator<Item = &PayloadSpec> {
     let checkpoint = (!release.opens_with_checkpoint).then_some(&release.checkpoint.payload);
-    release.segments.last().into_iter().chain(checkpoint).filter(|spec| spec.codec == CODEC_LINEAR)
+    release.segments.last().into_iter().chain(checkpoint).filter(|spec| spec.codec == CODEC_LINEAR && !release.is_small)
 }
 
 /// The payloads that a listener keeps in memory, shortest first.

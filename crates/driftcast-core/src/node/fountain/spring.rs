@@ -206,9 +206,10 @@ impl Spring {
     }
 }
 
-/// The newest releases that the beam may send, and of which the node has the ending.
+/// The newest releases that the beam may send, and of which the node has the ending. Small devices read no fountain.
 fn listed(catalog: &Catalog, payloads: &Payloads) -> Vec<Listed> {
     let newest = catalog.classes.values().filter(|class| catalog.may_beam(class)).flat_map(|class| &class.newest);
+    let newest = newest.filter(|it| !it.is_small);
     let held = newest.filter(|it| it.len == 0 || it.payloads().take(1).all(|spec| payloads.is_whole(spec.id)));
     let since_ms = catalog.signed_time().unix_ms() - URGENT_MS;
     let urgent_at = |release: &Release| release.urgent_at().filter(|at| at.unix_ms() > since_ms);

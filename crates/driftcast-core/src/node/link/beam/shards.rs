@@ -31,7 +31,7 @@ pub struct Offer {
 impl Offer {
     /// `None` if the release's last step is too large, or its payload has not been read yet. Links hear when it has.
     pub fn of(view: View<'_>, release: &Release, config: &LinkConfig) -> Option<Self> {
-        let makings = Makings::of(view.catalog, view.holdings, release)?;
+        let makings = Makings::of(view.catalog, view.holdings, release).filter(|_| !release.is_small)?;
         // A shard rides only on symbols that are at least as long.
         let may_ride = riders::are_read(view.catalog);
         let symbol_bytes = if may_ride { config.mtu - LEAN_FRAME_BYTES as usize } else { config.mtu };

@@ -126,8 +126,8 @@ impl<'a> Takeover<'a> {
             && on_air.description.symbol_size <= shape.symbol_size;
         // The age of the release, if the fountain has all that is needed of it.
         let serves = |need: &Need| {
-            let &Carried { age_s, entry, .. } = releases.iter().find(|it| it.item == Some(need.item))?;
-            let is_in_next_edition = age_s <= LONGEST_GAP_US as f64 / 1e6;
+            let &Carried { release, age_s, entry, .. } = releases.iter().find(|it| it.item == Some(need.item))?;
+            let is_in_next_edition = age_s <= LONGEST_GAP_US as f64 / 1e6 && !release.is_small;
             let bytes = entry.map(Entry::ending_bytes).or(is_in_next_edition.then_some(shape.most_ending_bytes()))?;
             (need.bytes <= bytes).then_some(age_s)
         };
