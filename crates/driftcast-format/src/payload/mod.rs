@@ -30,7 +30,9 @@ use serde::{Deserialize, Serialize};
 pub use codec::solve;
 #[cfg(feature = "std")]
 pub use codec::{Coder, Subtree};
-pub use geometry::{Geometry, LEAN_FRAME_BYTES, MIN_LINEAR_SYMBOL_BYTES, SUBTREE_HEIGHT, SUBTREE_LEAVES};
+pub use geometry::{
+    Geometry, LEAN_FRAME_BYTES, MAX_LINEAR_SYMBOL_BYTES, MIN_LINEAR_SYMBOL_BYTES, SUBTREE_HEIGHT, SUBTREE_LEAVES,
+};
 #[cfg(feature = "std")]
 pub use merkle_cap::MerkleCap;
 #[cfg(feature = "std")]

@@ -12,6 +12,7 @@ mod delivery;
 mod description;
 mod envelope;
 mod fields;
+mod given_up;
 mod heard;
 mod heartbeat;
 mod key;
@@ -41,6 +42,7 @@ pub use ed25519_dalek::SigningKey;
 #[doc(hidden)]
 pub use envelope::meets;
 pub use envelope::{Assembly, Checked, Head, Kind, Signer, Statement, Unstamped};
+pub use given_up::GivenUp;
 pub use heard::{Doubt, HeardRecord, lacks_urgent};
 pub use heartbeat::{Heartbeat, HeartbeatBody, Listing};
 pub use key::{PublicKey, SecretKey, sign};
@@ -54,7 +56,7 @@ pub use release_key::{Approver, Holder, MAX_APPROVERS, Panel, ReleaseKey};
 pub use rollout::{Rollout, RolloutTerms, STAGED_STEP};
 pub use root::{MAX_STAMP_BITS, RootBody, RootDraft};
 pub use trust::{FleetId, Trust};
-pub use trust_file::{TrustFile, TrustFileError};
+pub use trust_file::{TrustFile, TrustFileError, TrustJson};
 
 /// Why a statement is refused, or cannot be signed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -3,7 +3,7 @@
 use alloc::vec::Vec;
 use core::ops::Deref;
 
-use super::trust_file::{Json, statement};
+use super::trust_file::{TrustJson, statement};
 use super::{FleetId, Release, ReleaseBody, ReleaseLead, Statement, StatementError, Trust, TrustFileError};
 
 /// The newest roots of a fleet. Whatever was signed under an earlier one is neither accepted nor upheld.
@@ -15,8 +15,11 @@ impl RecentTrust {
     pub const KEPT_BYTES: usize = 2560;
 
     /// Checks the roots of a trust file, and gives its releases of the classes that are `wanted`.
-    pub fn from_json(text: &str, wanted: impl Fn(&str) -> bool) -> Result<(Self, Vec<Release>), TrustFileError> {
-        let json = Json::<&str>::parse(text)?;
+    pub fn from_file(
+        json: &TrustJson<&str>,
+        wanted: impl Fn(&str) -> bool,
+    ) -> Result<(Self, Vec<Release>), TrustFileError> {
+        json.check_format()?;
         let mut roots = json.roots.iter().map(statement);
         let first = roots.next().unwrap_or(Err(StatementError::Malformed)).and_then(Trust::genesis);
         let mut trust = Self(first.map_err(TrustFileError::Root)?);

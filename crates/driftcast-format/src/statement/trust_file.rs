@@ -25,6 +25,7 @@ pub struct TrustFile {
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message describes it")]
 pub enum TrustFileError {
+    #[cfg(feature = "std")]
     #[error("not a trust file: {0}")]
     Json(#[from] serde_json::Error),
     #[error("the trust file has format {0}, and this program reads only format {FORMAT}; upgrade it")]
@@ -37,13 +38,13 @@ pub enum TrustFileError {
     WrongFleet,
 }
 
-/// `T` is a statement in hexadecimal, which a small device does not copy out of the text.
+/// A trust file as it is parsed, with nothing checked. `T` is a statement in hexadecimal.
 #[derive(Serialize, Deserialize)]
 #[serde(bound(deserialize = "T: Deserialize<'de>"))]
-pub(super) struct Json<T> {
+pub struct TrustJson<T> {
     format: u32,
     fleet: String,
-    pub roots: Vec<T>,
+    pub(super) roots: Vec<T>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     newest: Vec<T>,
     /// They have a key of their own, since 0.2.0 refuses the whole file if it cannot read a release in `newest`.
@@ -53,25 +54,16 @@ pub(super) struct Json<T> {
     revocations: BTreeSet<u32>,
 }
 
-impl<'a, T: Deserialize<'a> + AsRef<str>> Json<T> {
-    pub fn parse(text: &'a str) -> Result<Self, TrustFileError> {
-        #[derive(Deserialize)]
-        struct Format {
-            format: u32,
-        }
-        let text = text.trim_start_matches('\u{feff}');
-        let Format { format } = serde_json::from_str(text)?;
-        if format != FORMAT {
-            return Err(TrustFileError::UnknownFormat(format));
-        }
-        Ok(serde_json::from_str(text)?)
+impl<T: AsRef<str>> TrustJson<T> {
+    pub(super) fn check_format(&self) -> Result<(), TrustFileError> {
+        if self.format == FORMAT { Ok(()) } else { Err(TrustFileError::UnknownFormat(self.format)) }
     }
 
-    pub fn check_fleet(&self, trust: &Trust) -> Result<(), TrustFileError> {
+    pub(super) fn check_fleet(&self, trust: &Trust) -> Result<(), TrustFileError> {
         if trust.fleet().to_string() == self.fleet { Ok(()) } else { Err(TrustFileError::WrongFleet) }
     }
 
-    pub fn releases(&self) -> impl Iterator<Item = Result<Statement, StatementError>> {
+    pub(super) fn releases(&self) -> impl Iterator<Item = Result<Statement, StatementError>> {
         self.newest.iter().chain(&self.newest_of_lists).map(statement)
     }
 }
@@ -94,12 +86,13 @@ impl TrustFile {
     }
 
     /// The file's text.
+    #[cfg(feature = "std")]
     pub fn to_json(&self) -> String {
         let in_hex = |statement: &Statement| hex::encode(statement.to_bytes());
         let releases = |are_lists: bool| -> Vec<String> {
             self.newest.iter().filter(|it| it.is_list == are_lists).map(Release::statement).map(in_hex).collect()
         };
-        let json = Json {
+        let json = TrustJson {
             format: FORMAT,
             fleet: self.trust.fleet().to_string(),
             roots: self.trust.roots().iter().map(in_hex).collect(),
@@ -111,8 +104,18 @@ impl TrustFile {
     }
 
     /// Verifies every root and release in the text.
+    #[cfg(feature = "std")]
     pub fn from_json(text: &str) -> Result<Self, TrustFileError> {
-        let json = Json::<String>::parse(text)?;
+        #[derive(Deserialize)]
+        struct Format {
+            format: u32,
+        }
+        let text = text.trim_start_matches('\u{feff}');
+        let Format { format } = serde_json::from_str(text)?;
+        if format != FORMAT {
+            return Err(TrustFileError::UnknownFormat(format));
+        }
+        let json: TrustJson<String> = serde_json::from_str(text)?;
         let roots = json.roots.iter().map(statement).collect::<Result<Vec<_>, _>>();
         let trust = roots.and_then(Trust::from_roots).map_err(TrustFileError::Root)?;
         json.check_fleet(&trust)?;
@@ -128,6 +131,7 @@ impl From<Trust> for TrustFile {
     }
 }
 
+#[cfg(feature = "std")]
 impl Trust {
     /// A trust file that lists no release.
     pub fn to_json(&self) -> String {
