@@ -210,6 +210,7 @@ impl Attempt<'_> {
             removed.extend(ids_in(editor.files().urgent.clone(), false).into_iter().filter(|id| !list.has(id)));
         }
         let has_bulk = work.unhurried().any(|batch| batch.head.order.pace == Pace::Bulk);
+        editor.set_small(self.machine.consent.small == Some(true));
         match self.machine.stores.is_cut_off {
             true => editor.routine_apart(&added),
             false => editor.routine(&added, &removed, self.time_s(editor.mark())),

@@ -2,6 +2,7 @@
 
 use driftcast_format::ClassName;
 use driftcast_format::statement::{Program, RootBody};
+use driftcast_patch::list;
 use driftcast_store::locked;
 
 use super::coverage::Known;
@@ -67,6 +68,9 @@ impl Issuer {
         }
         if ledger.trust.root().oldest_program < Program::V0_3 {
             return Err(IssuerError::NeedsNewerFleet { feature: "a list", needs: Program::V0_3 });
+        }
+        if self.0.consent.small == Some(true) && !list::suits_small_devices(ids.iter().cloned()) {
+            return Err(ListRefusal::TooLongForSmall.of(name));
         }
         let list = self.list_to_vouch_for(&ledger, name)?;
         publish::list::retire_urgent_part(&self.0, name, clock())?;

@@ -64,9 +64,6 @@ impl List {
         purpose: Purpose,
         clock: Clock<'_>,
     ) -> Result<Vec<Publication>> {
-        // The operator also answers for what a lost machine has signed alone, so that devices stop waiting for that.
-        let consent = Consent { overrule: purpose == Purpose::Resuming, ..Consent::default() };
-        let machine = &Machine { consent, ..machine.clone() };
         let (mut made, now_s) = (Vec::new(), clock().unix_ms() as u64 / 1000);
         let may_call = round == Round::Routine && machine.stores.shared().is_some();
         let (mut is_restore_harmless, mut has_bulk) = (purpose != Purpose::Changes, false);
@@ -94,6 +91,15 @@ impl List {
             let part = if round == Round::Urgent { &mut standing.urgent } else { &mut standing.base };
             part.is_unsettled |= purpose != Purpose::Changes;
             let (tallies, doubt, work) = self.survey(&standing, round, machine.stores.is_cut_off, is_restore_harmless);
+            // Both parts take the mark for small devices from the base, whichever machine signs them.
+            let small = machine
+                .consent
+                .small
+                .filter(|_| purpose == Purpose::Making)
+                .or(standing.base.own.map(|(_, own)| own.is_small));
+            // The operator also answers for what a lost machine has signed alone, so that devices stop waiting for that.
+            let consent = Consent { overrule: purpose == Purpose::Resuming, small, ..Consent::default() };
+            let machine = &Machine { consent, ..machine.clone() };
             let mut attempt =
                 Attempt { list: self, machine, standing, doubt, tallies, work, clock, now_s, made: &mut made };
             let outcome = match round {

@@ -24,6 +24,8 @@ const MERGED_WITHIN_S: u64 = 6 * 3600;
 const KEPT_MIN_IDS: u32 = 1024;
 /// It keeps at most about this many that a base has, which take that beam five minutes.
 const KEPT_MAX_IDS: u32 = 8192;
+/// For small devices it keeps at most about this many bytes of them, which leaves room for 2,000 more urgent ids at once.
+const SMALL_KEPT_BYTES: usize = 24 * 1024;
 /// Changes are dropped only when one part in this many can go, since each device then writes the file afresh.
 const TRIM_SHARE: u32 = 4;
 
@@ -52,6 +54,11 @@ pub fn create(ids: impl IntoIterator<Item = Id>, now_s: u64) -> Files {
     Files { base, urgent: Header { needs: mark, mark, runs: 0 }.encode().into() }
 }
 
+/// Whether a small device has room for a base with these ids, and for the changes that it gets before it is folded.
+pub fn suits_small_devices(ids: impl IntoIterator<Item = Id>) -> bool {
+    (create(ids, 0).base.len() + FOLD_MIN_BYTES) as u64 <= driftcast_base::MAX_SMALL_BUNDLE_BYTES
+}
+
 fn written(folded: Result<Folded, ListError>) -> Bytes {
     folded.and_then(|folded| folded.to_vec(usize::MAX)).ok().flatten().expect("keys in memory can be read").into()
 }
@@ -66,6 +73,7 @@ pub struct Editor {
     files: Files,
     base: ListFile,
     urgent: ListFile,
+    is_small: bool,
 }
 
 impl Editor {
@@ -73,12 +81,17 @@ impl Editor {
     pub fn open(files: Files) -> Result<Self, ListError> {
         let (base, urgent) = (opened(&files.base)?, opened(&files.urgent)?);
         let has_their_parts = base.header.needs == 0 && urgent.header.needs > 0 && urgent.header.runs == 0;
-        if has_their_parts { Ok(Self { files, base, urgent }) } else { Err(ListError::NotAList) }
+        if has_their_parts { Ok(Self { files, base, urgent, is_small: false }) } else { Err(ListError::NotAList) }
     }
 
     /// The files, with every change so far.
     pub fn files(&self) -> &Files {
         &self.files
+    }
+
+    /// Says whether the list is for small devices, whose urgent file must be short.
+    pub fn set_small(&mut self, is_small: bool) {
+        self.is_small = is_small;
     }
 
     /// The base's mark.
@@ -213,8 +226,11 @@ impl Editor {
         };
         let by_age = cuts.clone().rfind(is_old);
         let by_count = cuts.clone().find(|cut| slots - cut.slot <= KEPT_MAX_IDS);
-        let cut = by_age.into_iter().chain(by_count).max_by_key(|cut| cut.slot);
-        if let Some(cut) = cut.filter(|cut| cut.slot > slots / TRIM_SHARE) {
+        let by_bytes = cuts.clone().find(|cut| self.is_small && end.offset - cut.offset <= SMALL_KEPT_BYTES);
+        let cut = by_age.into_iter().chain(by_count).chain(by_bytes).max_by_key(|cut| cut.slot);
+        if let Some(cut) =
+            cut.filter(|cut| cut.slot > slots / TRIM_SHARE || (self.is_small && cut.offset > SMALL_KEPT_BYTES))
+        {
             let kept = &self.files.urgent[self.files.urgent.len() - changes.record_bytes + cut.offset..];
             let needs = cut.value.saturating_add(MERGED_WITHIN_S).min(base_mark).max(self.urgent.header.needs);
             self.files.urgent = [&Header { needs, mark: cut.value, runs: 0 }.encode(), kept].concat().into();

@@ -33,7 +33,7 @@ mod tests;
 
 pub use driftcast_list::{BadId, Finding, Id, ListError, MAX_ID_BYTES, Part};
 use driftcast_list::{id, records, run};
-pub use editor::{Editor, Files, Routine, create};
+pub use editor::{Editor, Files, Routine, create, suits_small_devices};
 pub use file::ListFile;
 pub use pair::{ids, look_up};
 pub use step::{appended, apply_lazily, checkpoint, diff, is_step, memory_to_apply};

@@ -56,6 +56,10 @@ pub struct InitArgs {
     /// Encrypt it, so that only devices with a key can read it
     #[arg(long)]
     secret: bool,
+
+    /// Make it fit for microcontrollers, which have room for about 3,000 ids
+    #[arg(long, conflicts_with = "secret")]
+    small: bool,
 }
 
 impl InitArgs {
@@ -67,6 +71,7 @@ impl InitArgs {
         let given = ids.len();
         let issuer =
             if self.secret { crate::issuer::secrets::begin(&issuer).map(|()| issuer.secretly())? } else { issuer };
+        let issuer = issuer.with_consent(driftcast_issuer::Consent { small: Some(self.small), ..Default::default() });
         let (list, _) = issuer.create_list(&self.class, &user(), ids, &now)?;
         let left = list.ids().len().saturating_sub(given);
         if left > 0 {
