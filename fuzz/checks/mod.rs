@@ -17,6 +17,7 @@ mod list_logs;
 mod lists;
 mod mirrors;
 mod opa_bundles;
+mod receiver;
 mod rollouts;
 mod scene;
 #[path = "../../crates/driftcast-issuer/tests/support/mod.rs"]
@@ -39,6 +40,7 @@ pub use list_logs::list_logs;
 pub use lists::lists;
 pub use mirrors::mirrors;
 pub use opa_bundles::opa_bundles;
+pub use receiver::receiver;
 pub use rollouts::rollouts;
 pub use trails::trails;
 pub use wrappers::wrappers;

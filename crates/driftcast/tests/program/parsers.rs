@@ -43,6 +43,11 @@ fn no_edit_of_a_key_file_or_a_header_gives_another_key() {
 }
 
 #[test]
+fn no_frame_thief_or_decay_panics_a_small_receiver_or_activates_unsigned_bytes() {
+    holds("receiver", checks::receiver);
+}
+
+#[test]
 fn no_capsule_activates_unsigned_bytes_or_keeps_a_genuine_one_out() {
     holds("capsules", checks::capsules);
 }

@@ -1,0 +1,10 @@
+//! The receiver on a strict flash, hearing the real issuer's beam in virtual time.
+
+mod chip;
+mod delivery;
+mod faults;
+mod lists;
+mod rules;
+#[path = "../../../driftcast-issuer/tests/support/mod.rs"]
+mod support;
+mod yard;
