@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Changes one list from many writers while machines fail, and records what they and the devices' readers are told.
 
-    unshare -nm python3 lists.py DRIFTCAST RECORD [--bucket [--weed]] [--seed N] [--load SECONDS] [--faults a,b,...]
+    unshare -nm python3 lists.py DRIFTCAST RECORD [--bucket [--weed]] [--secret] [--seed N] [--load SECONDS] [--faults a,b,...]
     python3 lists_check.py RECORD
 
 Each id has a short story of additions and removals and is then left alone, so the end shows what became of every one.
@@ -26,11 +26,12 @@ import time
 import traceback
 import urllib.parse
 
-ALL = 'kill,term,pause,cut,power,restore,backup,floor,lose,outage,flaky,brestore,rotate,revoke,damage,nodata,full,clock,snapshot,theft'
+ALL = 'kill,term,pause,cut,power,restore,backup,floor,lose,outage,flaky,brestore,rotate,revoke,damage,nodata,full,clock,snapshot,theft,evict'
 ap = argparse.ArgumentParser()
 ap.add_argument('program'), ap.add_argument('record'), ap.add_argument('--bucket', action='store_true')
 ap.add_argument('--seed', type=int, default=1), ap.add_argument('--load', type=float, default=60), ap.add_argument('--faults', default=ALL)
 ap.add_argument('--writers', type=int, default=8), ap.add_argument('--stamp-bits', type=int, default=8), ap.add_argument('--ids', type=int, default=3000)
+ap.add_argument('--secret', action='store_true', help='the list is secret, and the gateways have no key')
 ap.add_argument('--weed', action='store_true', help='with --bucket: a real S3 server in place of the mock')
 ap.add_argument('--settle', type=float, default=600, help='how long devices may take to agree')
 A = ap.parse_args()
@@ -250,6 +251,14 @@ def join(m, other):
     root = json.load(open(f'{other.data}/trust.json'))['roots'][-1]
     keys = [f'--key={key}' for key in glob.glob(f'{other.data}/keys/*.key') if 'root-' not in key and key[:-4].rpartition('-')[2] in root]
     m.must('issuer', 'join', m.data, '--state=s3://fleet/i', '--trust', f'{other.data}/trust.json', *keys)
+    if A.secret:
+        shutil.copy(f'{other.data}/keys/master.key', f'{m.data}/keys')
+
+
+def enrol(m):
+    m.must('device', 'init', m.data, '--trust=trust.json', *[f'--key={m.name}.key'] * (A.secret and m in READERS))
+    if A.secret and m in READERS:
+        open(f'{m.data}/api-token', 'w').write(TOKEN)
 
 
 def dismiss_the_gone(m):
@@ -300,6 +309,8 @@ def suffer(kind, m, r):
                 shutil.rmtree(m.data + folder)
             if kind == 'restore':
                 copy(f'{m.name}.backup', m.data)
+            if kind == 'nodata' and A.secret:  # the key is lost too
+                enrol(m)
             if kind == 'lose':
                 join(m, next(other for other in ISSUERS if other is not m))
         if m.door:
@@ -314,7 +325,7 @@ def suffer(kind, m, r):
             [copy(f'{m.name}.backup{folder}', m.data + folder) for folder in ('', '.floor')]
             sh(f'nft add element inet f off {{ {m.port} }}')
         linger(r.choice([0, 5])), sh(f'nft delete element inet f off {{ {m.port} }}'), linger(8)
-        m.must('list', 'resume', m.data, 'cards', '-', text=''.join(one.cli('list', 'export', one.data, 'cards')[1] for one in DEVICES))
+        m.must('list', 'resume', m.data, 'cards', '-', text=''.join(one.cli('list', 'export', one.data, 'cards')[1] for one in READERS))
     elif kind == 'damage':
         with contextlib.suppress(OSError, IndexError), open(r.choice(glob.glob(f'{m.data}/active/*')), 'r+b') as file:
             at = r.randrange(len(body := file.read()))
@@ -324,6 +335,8 @@ def suffer(kind, m, r):
         doors, hangs = r.choice([[m.door], [m.door], [one.door for one in ISSUERS]]), r.random() < .3
         for door in doors:
             door.rule = (lambda *_: time.sleep(5 * hangs) or 'cut') if kind == 'outage' else lambda *_: r.choice([None] * 8 + ['lose', 500]) or time.sleep(r.random() / 5)
+        for _ in range(r.choice([0, 0, 2]) * (kind == 'outage')):  # so many that a machine signs a base without the bucket
+            change(r, ids := [r.randbytes(5).hex() for _ in range(2_100)], 'bulk'), recent.extend(ids[:5])
         linger(15), [door.heal() for door in doors]
     elif kind == 'brestore':
         with rig.Door.lock:
@@ -337,6 +350,9 @@ def suffer(kind, m, r):
         linger(8), os.remove(f'{m.name}/filler'), sh(f'sync -f {m.name}')
     elif kind in ('rotate', 'revoke'):
         change_keys(kind, m)
+    elif kind == 'evict':
+        code, _, error = m.cli('issuer', 'evict', m.data, str(r.randrange(10_000, 1 << 24)))
+        rec('evicted', code=code, error=error[-400:])
     elif kind == 'theft':
         steal(m, r), linger(8), change_keys('revoke', m)
     elif kind == 'clock':  # S3 refuses a machine whose clock is 15 minutes off
@@ -370,33 +386,39 @@ ISSUERS = [Machine(name, 'issuer', port, [rig.link(port, 7010, 7011), f'--write-
 DEVICES = [Machine(name, 'device', port, [f'--api={port}', '--trust=trust.json', *words]) for name, port, *words in [
     ('g0', 7010, rig.link(7010)), ('g1', 7011, rig.link(7011), '--serve=127.0.0.1:8080'), ('t0', 7020, rig.link(7020, 7010)), ('t1', 7021, rig.link(7021, 7010, 7011)),
     ('t2', 7022, rig.link(7022, 7020), '--class=cards', '--memory-mb=32'), ('h0', 7023, '--link=http://127.0.0.1:8080/')]]
+READERS = DEVICES[2 * A.secret:]
 first, untouched = ISSUERS[0], [new_id(R) for _ in range(A.ids)]
 FIRST, recent = set(untouched), untouched[:1]
 first.must('issuer', 'init', first.data, f'--stamp-bits={A.stamp_bits}', *['--state=s3://fleet/i'] * A.bucket)
 shutil.copy(f'{first.data}/trust.json', '.'), shutil.move(glob.glob(f'{first.data}/keys/root-*')[0], 'root.key')
+[first.must('issuer', 'device-key', first.data, str(m.port), f'{m.name}.key') for m in READERS * A.secret]
 [join(m, first) for m in ISSUERS[1:]]
-first.must('list', 'init', first.data, 'cards', '-', '--verbatim', text='\n'.join(untouched))
+first.must('list', 'init', first.data, 'cards', '-', '--verbatim', *['--secret'] * A.secret, text='\n'.join(untouched))
 TOKEN = first.must('list', 'token', 'tokens', 'load', '--add=cards', '--remove=cards', '--urgent-per-day=1000000').strip()
 rec('run', arguments=vars(A), first=untouched, batch_s=BATCH_S)
-[m.must('device', 'init', m.data, '--trust=trust.json') for m in DEVICES], [sh(f'sync -f {m.name}') for m in ISSUERS + DEVICES]
+[enrol(m) for m in DEVICES], [sh(f'sync -f {m.name}') for m in ISSUERS + DEVICES]
 [m.start() for m in ISSUERS + DEVICES], loading.set(), reading.set()
-readers = [thread(reader, m, random.Random(R.random())) for m in DEVICES]
+readers = [thread(reader, m, random.Random(R.random())) for m in READERS]
 load = [thread(writer, random.Random(R.random())) for _ in range(A.writers)]
 load += [thread(nemesis, random.Random(R.random()), DEVICES, 'kill term pause cut cut power power restore floor nodata damage damage full clock'.split(), 3) for _ in range(2)]
-load += [thread(nemesis, random.Random(R.random()), ISSUERS, 'kill term pause cut power power restore floor rotate revoke full clock theft'.split() + 'outage outage outage flaky lose snapshot'.split() * A.bucket + ['brestore'] * (A.bucket and not A.weed) + ['backup'] * (not A.bucket), 3)]
+load += [thread(nemesis, random.Random(R.random()), ISSUERS, 'kill term pause cut power power restore floor rotate revoke full clock theft'.split() + 'outage outage outage flaky lose snapshot'.split() * A.bucket + ['brestore'] * (A.bucket and not A.weed) + ['backup'] * (not A.bucket) + ['evict'] * 3 * A.secret, 3)]
 time.sleep(A.load), loading.clear(), [one.join() for one in load], rec('quiet')
 
 
 def all_agree():
     time.sleep(2)
     wanted = export(first)
-    return wanted is not None and all(export(m) == wanted for m in ISSUERS[1:] + DEVICES)
+    return wanted is not None and all(export(m) == wanted for m in ISSUERS[1:] + READERS)
 
 
 rig.until(all_agree, A.settle), reading.clear(), [one.join() for one in readers]
 for m in ISSUERS:
     code, _, error = m.cli('issuer', 'status', m.data)
     rec('status', m=m.name, code=code, error=error[-1000:])
-[export(m, is_final=True) for m in ISSUERS + DEVICES]
+[export(m, is_final=True) for m in ISSUERS + READERS]
+if A.secret:  # only the ids with a slash are stored as text
+    for path in [*glob.glob(f'{RECORD}.*.log'), *glob.glob('g?/**', recursive=True)]:
+        if 'Bä/'.encode() in (rig.read(path) or b''):
+            rec('trouble', text=f'{path} has an id in clear')
 [rec('trouble', text=line) for log in glob.glob(f'{RECORD}.*.log') for line in open(log, errors='replace') if 'panicked' in line]
 rec('end')
