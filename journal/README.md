@@ -106,6 +106,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Lists on devices](lists-on-devices.md)
 - [Recording a list's writers and readers](recording-lists.md)
 - [Wrapping a key for all but the evicted](evicting-devices.md)
+- [Secret classes](secret-classes.md)
 
 ## Rollouts
 

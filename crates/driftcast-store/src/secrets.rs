@@ -70,21 +70,34 @@ impl Store {
         if !saved.has_key() {
             return;
         }
-        let copies = paths.key_copies().map(|path| (read_key(disk, &path), path));
-        let Some(key) = copies.iter().find_map(|(key, _)| key.clone()) else {
-            let path = copies[1].1.display();
+        let Some(key) = self.key() else {
+            let path = paths.key_copies()[1].display().to_string();
             return self.repairs.push(format!("the key in {path} is damaged or cannot be read, and so is its copy"));
         };
-        // A start needs no free space, and each tries again.
-        copies.iter().filter(|(copy, _)| copy.is_none()).for_each(|(_, path)| drop(write_key(disk, path, &key)));
         let keys = floor.releases(trust).find(|release| release.is_keys());
         let active = keys.map(|keys| (paths.active(&keys.class), keys));
         let active = active.filter(|(path, keys)| holds(disk, path, keys, &saved));
         if let Some(bundle) = active.and_then(|(path, _)| disk.read(&path).ok()) {
-            let learnt = saved.with_keys(&key, &bundle, &in_use(floor));
-            let _ = self.save_secrets(&learnt);
-            *locked(&self.secrets) = learnt;
+            *locked(&self.secrets) = saved.with_keys(&key, &bundle, &in_use(floor));
         }
+        // A start needs no free space, and the node has the store mended regularly.
+        let _ = self.mend_secrets();
+    }
+
+    /// Writes again whichever of the secrets and the key's copies is lost, damaged or behind.
+    pub(crate) fn mend_secrets(&self) -> io::Result<()> {
+        let (disk, secrets) = (&self.disk, locked(&self.secrets).clone());
+        let Some(key) = secrets.has_key().then(|| self.key()).flatten() else { return Ok(()) };
+        let copies = self.paths.key_copies();
+        copies.iter().filter(|path| read_key(disk, path).is_none()).try_for_each(|path| write_key(disk, path, &key))?;
+        // An evicted device has no other way to its secrets than a file that it could not read at this start.
+        let is_only_record =
+            secrets.lack().is_some() && matches!(sealed::read(disk, &self.paths.secrets()), Ok(Sealed::Unreadable(_)));
+        if is_only_record { Ok(()) } else { self.save_secrets(&secrets) }
+    }
+
+    fn key(&self) -> Option<DeviceKey> {
+        self.paths.key_copies().iter().find_map(|path| read_key(&self.disk, path))
     }
 
     /// Saves what a bundle of the key class gives this device. That comes first, since no bundle may become active which
@@ -94,8 +107,8 @@ impl Store {
         if !known.has_key() {
             return Ok(());
         }
-        let key = self.paths.key_copies().iter().find_map(|path| read_key(disk, path));
-        let key = key.ok_or_else(|| io::Error::other("this device's key is missing, damaged or cannot be read"))?;
+        let key =
+            self.key().ok_or_else(|| io::Error::other("this device's key is missing, damaged or cannot be read"))?;
         let draft = self.paths.draft(&keys.release().draft());
         let bundle = if keys.is_drafted() { disk.read(&draft)? } else { keys.bytes().clone() };
         let learnt = known.with_keys(&key, &bundle, &in_use(floor));

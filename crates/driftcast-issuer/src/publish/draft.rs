@@ -99,6 +99,9 @@ pub(super) fn build(
     }
     let cipher =
         shelf.cipher(class, generation).ok_or_else(|| SecretRefusal::NoMasterKey(machine.paths.master_key()))?;
+    // A patch would save a fifth of the keys, and a device that has missed several would fetch one for each.
+    let has_new_keys = recent.first().is_some_and(|last| last.is_keys() && last.sha256 != sha256(&bundle));
+    let recent = if has_new_keys { &[] } else { recent };
     // A log is all secret or all public.
     let recent = &recent[..recent.iter().take_while(|it| it.secret.is_some() == generation.is_some()).count()];
     let Basis { restart_position, leaves_gap, .. } = *basis;

@@ -51,6 +51,9 @@ pub struct ClassReport {
     /// Whether it is one of a list's two classes.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_list: bool,
+    /// Whether only devices with a key can read it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_secret: bool,
     /// Whether it is marked for small devices.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_small: bool,
@@ -184,6 +187,7 @@ pub(crate) fn status(machine: &Machine, ledger: Ledger) -> Result<Status> {
             version,
             retires: ledger.classes.get(class).is_some_and(|verdict| verdict.newest.0.retires()),
             is_list: crate::lists::standing::is_list(&ledger, class),
+            is_secret: crate::secrets::generation_so_far(&ledger, class).is_some(),
             is_small: own.is_some_and(|own| own.is_small),
             has_outgrown_small: own.is_some_and(|own| own.is_small && !own.has_small_forms()),
             own_version: own.map(|release| release.version),

@@ -18,6 +18,7 @@ use crate::history::Mark;
 use crate::publish::guard::edits;
 use crate::replica::ledger::{Ledger, is_delegated};
 use crate::replica::machine::Machine;
+use crate::replica::state::State;
 use crate::replica::stores::Stores;
 use crate::store::Store;
 use crate::{
@@ -120,12 +121,6 @@ impl Issuer {
         sign_keys(&self.0, eviction, now)
     }
 
-    /// Signs the keys again if they lack an eviction that is known here, as when two machines have evicted apart.
-    pub fn tend_keys(&self, now: Timestamp) -> Result<Option<Keys>> {
-        let survey = Survey::of(&self.0, &self.0.read()?, &master(&self.0)?, &Eviction::default())?;
-        (!survey.is_published).then(|| sign_keys(&self.0, &Eviction::default(), now)).transpose()
-    }
-
     /// Starts again with a new master key and no eviction. No device can read what is published from then on, until it has
     /// a new key. The old master key is kept beside the new one.
     pub fn replace_master_key(&self, now: Timestamp, entropy: Entropy<'_>) -> Result<Keys> {
@@ -166,6 +161,15 @@ pub(crate) fn secrets(stores: &Stores) -> Secrets {
 /// Fails if `release` is secret, and this machine has no master key to read it with.
 pub(crate) fn check_readable(machine: &Machine, release: &Release) -> Result<()> {
     release.generation().map_or(Ok(()), |_| master(machine).map(drop))
+}
+
+/// Signs the keys again if two machines have evicted apart. Until then a device can read what only one of them has published.
+pub(crate) fn join_rival_keys(machine: &Machine, now: Timestamp) -> Result<()> {
+    let has_rivals = |state: &State| state.history(&key_class()).heads().len() > 1;
+    if has_rivals(&machine.cached()?) && has_rivals(&machine.read()?.state) {
+        sign_keys(machine, &Eviction::default(), now)?;
+    }
+    Ok(())
 }
 
 pub(crate) fn sign_keys(machine: &Machine, eviction: &Eviction, now: Timestamp) -> Result<Keys> {

@@ -118,8 +118,12 @@ fn a_recovered_truck_goes_on_with_a_new_serial_and_a_lost_file_of_secrets_is_mad
     for lost in ["secrets", "device.key"] {
         recovered.disk.remove_tree(&recovered.paths.data.join(lost));
     }
-    let recovered = recovered.restart();
+    let mut recovered = recovered.restart();
     assert_eq!((recovered.active("drivers"), recovered.node.counters().activations), (Some(second), 0));
+    recovered.disk.remove_tree(&recovered.paths.data.join("secrets"));
+    recovered.node.scrub(recovered.now);
+    recovered.run_jobs();
+    assert!(saved_secrets(&recovered.disk, &recovered.paths).can_read(status(&recovered, "drivers").generation()));
 }
 
 #[test]
@@ -135,7 +139,8 @@ fn a_small_change_costs_at_most_32_bytes_more_and_an_eviction_under_100() {
     assert!(more.len() == 7 && more.iter().all(|bytes| *bytes <= 32), "{more:?}");
 
     let mut rng = fastrand::Rng::with_seed(3);
-    let sizes = Vec::from_iter((0..40).map(|_| evict(&secret, [rng.u32(..1 << 24)]).len));
+    let releases = Vec::from_iter((0..40).map(|_| evict(&secret, [rng.u32(..1 << 24)])));
+    let sizes = Vec::from_iter(releases.iter().map(|release| release.payloads().map(|spec| spec.len).sum::<u64>()));
     assert!(sizes.iter().zip(1..).all(|(bytes, count)| *bytes < 60 + 100 * count), "{sizes:?}");
 }
 
@@ -286,14 +291,62 @@ fn two_machines_that_evict_apart_end_with_keys_that_shut_out_both_and_open_what_
     a.publish("drivers", &first);
 
     b.issuer.finish().unwrap();
-    // The publication itself joins the evictions first.
-    a.publish("rules", &third);
-    assert!(b.issuer.tend_keys(b.tick()).unwrap().is_none());
+    let has_conflict = || a.issuer.classes().unwrap().iter().any(|report| report.conflict.is_some());
+    assert!(has_conflict());
+    let (mut relay, feed) = Station::relay(&b);
+    relay.pass(driftcast_issuer::HEARTBEAT_PERIOD_US);
+    relay.tend(&feed);
+    assert!(!has_conflict(), "the daemon has not joined the keys");
     assert_eq!(b.issuer.evicted().unwrap(), [serial(2), serial(3)].into());
-    assert!(a.issuer.classes().unwrap().iter().all(|report| report.conflict.is_none()));
+    a.publish("rules", &third);
     deliver(&a.issuer, devices.each_mut());
     let held = devices.map(|device| ["drivers", "loads", "rules"].map(|name| device.active(name)));
     assert_eq!(held, [[first, second, third].map(Some), [None, None, None], [None, None, None]]);
+}
+
+#[test]
+fn whatever_two_machines_do_no_device_reads_what_was_signed_after_its_eviction_and_the_others_catch_up() {
+    for seed in 0..12 {
+        let [a, b] = fleet(seed).share(&FakeDisk::new(seed));
+        let machines = [a.named("a").secretly(), b.named("b").secretly()];
+        let (mut rng, mut bundles) = (fastrand::Rng::with_seed(seed), id_lists(seed, 3_000, 2));
+        let mut devices = [0, 1, 2, 3, 4, 5].map(|number| truck(&machines[0], number));
+        machines[1].issuer.evicted().unwrap();
+        // What each machine must know to be evicted, and what the bucket must. Serial 0 never is.
+        let (mut known, mut shared, mut signed) = ([0_u32; 2], 0, Vec::new());
+        for step in 0..24 {
+            let (place, is_alone) = (rng.usize(..2), rng.u8(..3) == 0);
+            let rig = &machines[place];
+            rig.clock.set(driftcast_core::Timestamp(START.0 + 1000 * (step + 1)));
+            let issuer = if is_alone { rig.issuer.without_store() } else { rig.issuer.clone() };
+            known[place] |= if is_alone { 0 } else { shared };
+            let outcome = match (rng.u8(..3), rng.u32(1..6)) {
+                (0, number) => issuer.evict(&eviction([number]), rig.tick()).map(|_| known[place] |= 1 << number),
+                _ => {
+                    let made =
+                        issuer.publish(&class(["drivers", "loads"][place]), bundles.next().unwrap(), true, rig.tick());
+                    made.map(|made| signed.push((made.release, known[place])))
+                }
+            };
+            assert!(outcome.is_ok(), "seed {seed}, step {step}: {outcome:?}");
+            shared |= if is_alone { 0 } else { known[place] };
+            // Each device hears everything that an evicted one could, and the others miss some of it.
+            let parcel = issuer.export().unwrap();
+            devices.iter_mut().skip(rng.usize(..2)).for_each(|device| drop(device.import(parcel.clone())));
+        }
+        machines.iter().for_each(|rig| rig.issuer.finish().unwrap());
+        let (rig, last) = (&machines[0], bundles.next().unwrap());
+        rig.clock.set(driftcast_core::Timestamp(START.0 + 100_000));
+        signed.extend(["drivers", "loads"].map(|name| (rig.publish_urgent(name, &last), known[0] | known[1])));
+        deliver(&rig.issuer, devices.each_mut());
+        for (number, device) in devices.iter().enumerate() {
+            let secrets = saved_secrets(&device.disk, &device.paths);
+            let mut barred = signed.iter().filter(|(_, evicted)| evicted >> number & 1 == 1);
+            assert!(barred.all(|(release, _)| !secrets.can_read(release.secret)), "seed {seed}, serial {number}");
+            let has_all = ["drivers", "loads"].iter().all(|name| device.active(name) == Some(last.clone()));
+            assert_eq!(has_all, (known[0] | known[1]) >> number & 1 == 0, "seed {seed}, serial {number}");
+        }
+    }
 }
 
 #[test]

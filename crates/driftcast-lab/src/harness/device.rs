@@ -7,6 +7,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use driftcast_core::node::{self, LinkId, Node};
 use driftcast_core::parcel::Parcel;
+use driftcast_core::secret::KEY_CLASS;
 use driftcast_core::wire::{self, Part};
 use driftcast_core::{ClassName, Version, lab};
 use driftcast_issuer::Heard;
@@ -276,6 +277,10 @@ impl Device {
                 continue;
             }
             match event {
+                // The referee knows only the scenario's classes.
+                node::Event::Activated { class, .. } | node::Event::Withdrawn { class }
+                    if class.as_str() == KEY_CLASS => {}
+                node::Event::Learned { release } if release.is_keys() => {}
                 node::Event::Activated { class, version } => {
                     // A missing file has the hash of nothing, which no referee accepts.
                     let sha256 = self.active_digest(&class).unwrap_or(Digest([0; 32]));

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use driftcast_core::lab;
 use driftcast_core::node::Node;
+use driftcast_core::storage::Storage;
 use driftcast_issuer::Issuer;
 use driftcast_store::{Store, settle};
 
@@ -116,8 +117,9 @@ impl Device {
         let (mut active, mut node_agrees) = (BTreeMap::new(), true);
         for class in &self.setup.classes {
             let (report, digest) = (status.classes.get(class), self.active_digest(class));
-            node_agrees &=
-                report.and_then(|report| report.sha256.clone()) == digest.map(|digest| hex::encode(digest.0));
+            let cipher = report.and_then(|report| report.cipher(class, &program.store.secrets())).unwrap_or_default();
+            node_agrees &= report.and_then(|report| report.sha256.clone())
+                == digest.map(|digest| hex::encode(cipher.hash(digest.0)));
             // A file that the node does not own up to has no version, and the referee will say so.
             let version = report.and_then(|report| report.version).unwrap_or_default().0;
             active.extend(digest.map(|sha256| (class.to_string(), Held { version, sha256 })));
@@ -192,6 +194,7 @@ impl Device {
 
     fn open(&mut self, now_us: u64) -> Result<Box<Program>> {
         let (setup, config) = (&self.setup, self.setup.node_config(self.id));
+        super::secrets::give_key(&setup.scenario, self.id, &*self.home.drive.disk(), &self.home.paths)?;
         let (store, mut recovered) = lab::with(&setup.memo, || {
             Store::open(self.home.drive.disk(), &self.home.paths, &setup.trust, config.storage_cap_bytes)
         })?;

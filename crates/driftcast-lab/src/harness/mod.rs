@@ -20,6 +20,7 @@ mod life;
 mod publisher;
 mod rotation;
 mod script;
+mod secrets;
 mod setup;
 mod tally;
 mod task;

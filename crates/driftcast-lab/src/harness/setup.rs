@@ -67,6 +67,7 @@ impl Setup {
         let mut entropy = || std::array::from_fn(|_| rng.u8(..));
         let issuer = Issuer::init(Arc::new(disk.clone()), &issuer_paths(root), &choices, first, &mut entropy)?;
 
+        super::secrets::begin(&scenario, &issuer, origin)?;
         let trust = issuer.trust()?;
         let mut arsenal = Arsenal::with_stamped_forgeries(&trust, scenario.spec.stamped_forgeries.unwrap_or(0));
         let (mut preinstall, mut preinstalled) = (Parcel::default(), Vec::new());

@@ -100,6 +100,12 @@ pub(super) fn check(spec: Spec, files: Files, place: &mut Place) -> Result<Scena
         *place = Place::Table("faults", i);
         add_fault(&mut scenario, fault)?;
     }
+    let is_plain =
+        spec.rotations.is_empty() && !scenario.has_rollouts() && spec.fleet.is_empty() && spec.lists.is_empty();
+    ensure!(
+        is_plain || spec.secret.is_none(),
+        "a scenario with `secret` has no rotation, rollout, list or real daemon"
+    );
     for (i, rotation) in spec.rotations.iter().enumerate() {
         *place = Place::Table("rotations", i);
         let at_us = micros(rotation.at_s)?;

@@ -34,9 +34,21 @@ pub struct Spec {
     pub faults: Vec<FaultSpec>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub rotations: Vec<RotationSpec>,
+    /// Set if every class is secret, and every device has a key.
+    pub secret: Option<SecretSpec>,
     /// Read only by the real fleet.
     #[serde(default, skip_serializing_if = "FleetSpec::is_empty")]
     pub fleet: FleetSpec,
+}
+
+/// How many devices are evicted. They are not in the run, and their serials are random.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct SecretSpec {
+    /// Before the run.
+    pub evicted: u32,
+    /// Just before each urgent bundle.
+    pub evicted_before_urgent: u32,
 }
 
 impl Spec {
@@ -65,7 +77,7 @@ pub struct FleetSpec {
 }
 
 impl FleetSpec {
-    fn is_empty(&self) -> bool {
+    pub(super) fn is_empty(&self) -> bool {
         *self == Self::default()
     }
 }

@@ -5,6 +5,7 @@ use std::io::{Write, stdout};
 use anyhow::{Result, ensure};
 use clap::Args;
 use driftcast_core::ClassName;
+use driftcast_core::secret::KEY_CLASS;
 use driftcast_core::statement::RootBody;
 use driftcast_issuer::{
     ClassReport, Conflict, Contender, Issuer, IssuerError, Losses, Proposal, Standing, Status, UnmetRevocation,
@@ -341,6 +342,9 @@ fn describe_class(report: &ClassReport) -> String {
     let standing = match (report.standing, report.own_version) {
         (Standing::Current, _) if report.vouched && report.is_list => "a current list".into(),
         (Standing::Current, _) if report.vouched => "current".into(),
+        (Standing::Behind | Standing::Retired | Standing::Unknown, _) if report.class.as_str() == KEY_CLASS => {
+            "not confirmed; `driftcast issuer evict` signs it again, even with no serial".into()
+        }
         (Standing::Current | Standing::Behind | Standing::Retired | Standing::Unknown, _) if report.is_list => {
             format!("not confirmed; {LIST_REMEDY}")
         }
@@ -369,7 +373,8 @@ fn describe_class(report: &ClassReport) -> String {
         }
     };
     let staged = report.rollout.as_ref().map(|staged| rollout::describe_standing(staged, report.retires));
-    format!("{} version {}: {standing}{}", report.class, report.version, staged.unwrap_or_default())
+    let secret = if report.is_secret { " (secret)" } else { "" };
+    format!("{}{secret} version {}: {standing}{}", report.class, report.version, staged.unwrap_or_default())
 }
 
 pub(super) fn describe_root(root: &RootBody) -> String {

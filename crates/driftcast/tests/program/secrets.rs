@@ -222,6 +222,7 @@ fn mistakes_with_keys_are_refused_and_lose_nothing() {
     fails(fleet.issuer("retire").arg("driftcast.keys"), "carries the keys");
     fails(&mut fleet.issuer("replace-master-key"), "--cut-off-every-device");
     fleet.publish_with("drivers", b"a secret", &["--secret"]);
+    assert!(succeeds(&mut fleet.issuer("status")).contains("drivers (secret) version"));
     fails(fleet.issuer("publish").arg("drivers").arg(fleet.trust()).args(["--stage", "5%"]), "has no rollout");
     fails(fleet.issuer("publish").arg("drivers").arg(fleet.trust()).arg("--small"), "small devices");
     succeeds(fleet.issuer("evict").args(["9", "2"]));
