@@ -46,6 +46,7 @@ The times are from a busy machine. The small build also takes less to compile: 8
 
 The guess was that `"z"` would halve the size. It took off a third. What is left has no large piece: 1.4 MB of tables for unwinding, 0.9 MB each of the node and the daemon, 1 MB of sorts and B-trees that are
 compiled once for each type, and about 1 MB for HTTPS. `panic = "abort"` would drop most of the tables, but then a bug ends the host. Without those and HTTPS it would still be over 6 MB, so neither is an option of the build.
+Secret classes and other work have since made it 8.9 MB. For 32-bit Arm, Rust 1.94 gives 7.2 MB, and the example ran once under QEMU.
 
 ## Valgrind
 
