@@ -1,10 +1,12 @@
 //! The *record*: all that a receiver must not forget, written whole at each change into a ring of blocks.
 //!
 //! The intact record with the highest number counts. Each is written twice before anything depends on it. So one that is
-//! torn by a power cut was never relied on, and one that decays later has a copy.
+//! torn by a power cut was never relied on, and one that decays later has a copy. The copy is begun only once the first is
+//! whole. So a copy's header above every intact record shows that both have decayed, and no earlier record is then believed.
 //!
 //! ```text
-//! record = "DCR1"  le64(number)  le32(the body's length)  body  the SHA-256 of all that
+//! record = header  body  the SHA-256 of both
+//! header = "DCR1"  le64(number)  le16(the body's length)  is_copy:bool  H5(those fifteen bytes)
 //! ```
 //!
 //! A record starts a block. Each further block starts with a zero, so that no statement inside it can pass for a record.
@@ -12,7 +14,7 @@
 use alloc::vec;
 use alloc::vec::Vec;
 
-use driftcast_base::encoding;
+use driftcast_base::{encoding, hash};
 use embedded_storage::nor_flash::NorFlash;
 use postcard::ser_flavors::Flavor;
 use serde::Serialize;
@@ -23,12 +25,16 @@ use crate::store::{BLOCK_BYTES, File, Store, Writer};
 use crate::{Error, Result};
 
 const MAGIC: [u8; 4] = *b"DCR1";
-const HEADER_BYTES: usize = 16;
+const HEADER_BYTES: usize = 20;
 const HASH_BYTES: usize = 32;
 const MAX_BLOCKS: usize = 3;
 
-/// The magic bytes, the number and the body's length.
-type Header = ([u8; 4], [u8; 8], [u8; 4]);
+/// The magic bytes, the number, the body's length, and whether it is the copy.
+type Header = ([u8; 4], [u8; 8], [u8; 2], bool);
+
+fn checksum(header: &Header) -> [u8; 5] {
+    hash::cut(&[&encoding::encode(header)])
+}
 
 #[derive(Default)]
 pub struct Ring {
@@ -36,8 +42,8 @@ pub struct Ring {
     number: u64,
     /// Where the next record is tried first.
     next_block: u16,
-    /// The blocks of the last record that was written, and of its copy.
-    relied_on: Vec<u16>,
+    /// The last two that were written whole, in that order. They are a record and its copy, unless the flash has failed.
+    relied_on: [File; 2],
 }
 
 /// The blocks of a record that starts at `first`, unless its body is too long.
@@ -48,12 +54,13 @@ fn place(store: &Store<impl NorFlash>, first: u16, body_bytes: usize) -> Option<
     Some(File { blocks, len: (len + count - 1) as u32 })
 }
 
-/// The number and the place of the record that seems to start at a block.
-fn peek(store: &mut Store<impl NorFlash>, block: u16) -> Result<Option<(u64, File)>> {
+/// The number and the place of the record that starts at a block, and whether it is a copy.
+fn peek(store: &mut Store<impl NorFlash>, block: u16) -> Result<Option<(u64, File, bool)>> {
     let mut bytes = [0; HEADER_BYTES];
     store.read(&File { blocks: vec![block], len: BLOCK_BYTES }, 0, &mut bytes)?;
-    let Some((MAGIC, number, len)) = encoding::decode::<Header>(&bytes) else { return Ok(None) };
-    Ok(place(store, block, u32::from_le_bytes(len) as usize).map(|file| (u64::from_le_bytes(number), file)))
+    let header = encoding::decode::<(Header, [u8; 5])>(&bytes).filter(|(header, sum)| checksum(header) == *sum);
+    let Some(((MAGIC, number, len, is_copy), _)) = header else { return Ok(None) };
+    Ok(place(store, block, u16::from_le_bytes(len).into()).map(|file| (u64::from_le_bytes(number), file, is_copy)))
 }
 
 /// A record's header and body, if it is intact.
@@ -68,39 +75,42 @@ fn read(store: &mut Store<impl NorFlash>, file: &File) -> Result<Option<Vec<u8>>
 impl Ring {
     /// Finds the newest record, and says whether it has its copy.
     pub fn open<T: DeserializeOwned>(store: &mut Store<impl NorFlash>) -> Result<(Self, T, bool)> {
-        let (mut number, mut copies, mut was_enrolled) = (0, Vec::<File>::new(), false);
+        let (mut number, mut copies, mut was_enrolled, mut finished) = (0, Vec::<File>::new(), false, 0);
         for block in 0..store.record_blocks() {
-            let Some((own, file)) = peek(store, block)? else { continue };
+            let Some((own, file, is_copy)) = peek(store, block)? else { continue };
             // An enrolment that is cut short has begun only at the first block.
             was_enrolled |= block > 0;
+            finished = if is_copy { finished.max(own) } else { finished };
             if own >= number && read(store, &file)?.is_some() {
                 copies.retain(|_| own == number);
                 copies.push(file);
                 number = own;
             }
         }
-        let file = copies.last().ok_or(if was_enrolled { Error::LostRecord } else { Error::NotEnrolled })?;
+        let file = copies.last().filter(|_| number >= finished);
+        let file = file.ok_or(if was_enrolled { Error::LostRecord } else { Error::NotEnrolled })?;
         let body = read(store, file)?.and_then(|bytes| encoding::decode(&bytes[HEADER_BYTES..]));
-        let relied_on = copies.iter().flat_map(|file| &file.blocks).copied().collect();
+        let relied_on = [copies[0].clone(), file.clone()];
         Ok((Self { number, next_block: file.blocks[0], relied_on }, body.ok_or(Error::LostRecord)?, copies.len() > 1))
     }
 
     /// Writes the next record and its copy. After a failure it tries other blocks, and never those that are relied on.
     pub fn write(&mut self, store: &mut Store<impl NorFlash>, body: &impl Serialize) -> Result<()> {
         self.number += 1;
-        let (len, mut written) = (encoding::size(body), Vec::new());
-        let header: Header = (MAGIC, self.number.to_le_bytes(), (len as u32).to_le_bytes());
-        for _copy in 0..2 {
-            let is_free = |file: &File| !self.relied_on.iter().chain(&written).any(|it| file.blocks.contains(it));
+        let len = encoding::size(body);
+        for is_copy in [false, true] {
+            let header: Header = (MAGIC, self.number.to_le_bytes(), (len as u16).to_le_bytes(), is_copy);
+            let is_free =
+                |file: &File| !self.relied_on.iter().flat_map(|it| &it.blocks).any(|it| file.blocks.contains(it));
             let mut places = (0..store.record_blocks()).filter_map(|later| place(store, self.next_block + later, len));
             let mut file = File { len: 0, ..places.find(is_free).ok_or(Error::NoRoom)? };
             self.next_block = file.blocks[file.blocks.len() - 1] + 1;
             let mut sink = Sink { store, writer: Writer::new(&mut file), hasher: Sha256::new(), outcome: Ok(()) };
-            postcard::serialize_with_flavor(&(header, body), &mut sink).map_err(|_| Error::NoRoom)?;
+            postcard::serialize_with_flavor(&(header, checksum(&header), body), &mut sink)
+                .map_err(|_| Error::NoRoom)?;
             sink.finish()?;
-            written.extend(file.blocks);
+            self.relied_on = [core::mem::take(&mut self.relied_on[1]), file];
         }
-        self.relied_on = written;
         Ok(())
     }
 }
@@ -158,7 +168,7 @@ mod tests {
         let (mut chip, mut old) = (Chip::new(128), vec![0u8]);
         Ring::default().write(&mut Store::new(chip.clone()).unwrap(), &old).unwrap();
         // These fill one, two and three blocks to the last byte or just pass that, and go twice round the ring.
-        for len in [4046, 4047, 12_236, 12_236, 8141, 8142, 12_236, 9, 12_236, 4047] {
+        for len in [4042, 4043, 12_232, 12_232, 8137, 8138, 12_232, 9, 12_232, 4043] {
             let new = vec![old[0] + 1; len];
             for cut in 0.. {
                 let twin = chip.twin();
@@ -175,7 +185,7 @@ mod tests {
             }
         }
         let (mut store, mut ring, _) = newest(&chip);
-        assert!(matches!(ring.write(&mut store, &vec![0u8; 12_237]), Err(Error::NoRoom)));
+        assert!(matches!(ring.write(&mut store, &vec![0u8; 12_233]), Err(Error::NoRoom)));
     }
 
     #[test]

@@ -17,7 +17,7 @@ use crate::{Error, MIN_FLASH_BYTES, Result};
 pub const BLOCK_BYTES: u32 = 4096;
 /// A larger flash is used up to this many blocks, which is 16 MiB.
 const MAX_BLOCKS: usize = 4096;
-/// Any three of the longest records leave room in one piece for a fourth among this many blocks.
+/// This many blocks have room for six of the longest records, so that a few worn blocks can be passed over.
 const MIN_RECORD_BLOCKS: u16 = 18;
 /// A release erases about five blocks of files for each block of records.
 const RECORD_SHARE: u16 = 6;

@@ -141,8 +141,15 @@ fn damage_to_any_block_gives_no_other_bytes_and_lets_no_older_version_in() {
 }
 
 #[test]
-fn a_flash_that_has_lost_every_record_is_not_taken_for_a_new_one() {
+fn a_flash_that_has_lost_its_newest_record_believes_no_earlier_one_and_is_not_taken_for_a_new_one() {
     let chip = Story::new().play(None, |_| ()).chip;
+    let twin = chip.twin();
+    let number =
+        |block: &[u8]| block.strip_prefix(b"DCR1").map(|rest| u64::from_le_bytes(*rest.first_chunk().unwrap()));
+    let newest = twin.cells().bytes.chunks(BLOCK_BYTES).map(number).max().unwrap();
+    twin.cells().bytes.chunks_mut(BLOCK_BYTES).filter(|block| number(block) == newest).for_each(|block| block[40] ^= 1);
+    assert!(matches!(Receiver::open(twin), Err(Error::LostRecord)));
+
     chip.cells().bytes.iter_mut().skip(40).step_by(BLOCK_BYTES).for_each(|byte| *byte ^= 1);
     assert!(matches!(
         Receiver::open_or_enrol(chip, &Yard::new(1).rig.trust().to_json(), &[Taken::File(CLASS)]),
