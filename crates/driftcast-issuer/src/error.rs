@@ -96,6 +96,12 @@ pub enum IssuerError {
          publish it with --small=false, which leaves those devices on the bundle that they have"
     )]
     TooLargeForSmall(ClassName, u64),
+    #[error(
+        "the new root could have {1} bytes, and the small devices that take {0} can follow one of only {limit}. Give it fewer \
+         keys, approvers or delegated classes, or first end that class's mark for small devices",
+        limit = driftcast_format::statement::RecentTrust::KEPT_BYTES
+    )]
+    RootTooLongForSmall(ClassName, usize),
     #[error("a fleet has at most {MAX_CLASSES} classes, so {0} cannot be added")]
     TooManyClasses(ClassName),
     #[error(

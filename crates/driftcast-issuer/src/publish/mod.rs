@@ -12,7 +12,7 @@ pub(crate) mod permit;
 pub(crate) mod rollout;
 mod routine;
 pub(crate) mod schedule;
-mod small;
+pub(crate) mod small;
 
 use driftcast_format::secret::GenerationId;
 use driftcast_format::statement::{Audience, Lineage, PublicKey, Release, RolloutTerms, Trust};

@@ -1,12 +1,21 @@
 //! Whether a release is made for small devices. A class keeps its mark from one release to the next.
 
+use driftcast_base::encoding;
+use driftcast_format::statement::{RecentTrust, RootBody, RootDraft};
 use driftcast_format::{Bytes, MAX_SMALL_BUNDLE_BYTES};
 
 use super::rollout::RolloutRefusal;
 use super::{Basis, Content, refused};
+use crate::replica::ledger::Ledger;
 use crate::replica::machine::Machine;
 use crate::replica::shelf::Shelf;
 use crate::{IssuerError, Result, SecretRefusal};
+
+/// A key and its signature.
+const ENDORSEMENT_BYTES: usize = 96;
+/// What a statement's head adds to its body. The links between its pieces add at most one part in so many more.
+const HEAD_BYTES: usize = 100;
+const LINKED_SHARE: usize = 10;
 
 /// The devices that a release is for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,4 +45,15 @@ pub(super) fn size(
         Content::List(_) => Ok(Size::Outgrown),
         _ => Err(IssuerError::TooLargeForSmall(shelf.class.clone(), len)),
     }
+}
+
+/// Fails if the fleet has small devices and they could not follow `next`. They would then never take a release again.
+pub(crate) fn check_root(ledger: &Ledger, next: &RootBody) -> Result<()> {
+    let is_small = |class: &&_| ledger.own(class).is_some_and(|(_, own)| own.is_small && !own.retires);
+    let Some(class) = ledger.classes.keys().find(is_small) else { return Ok(()) };
+    let (old_keys, draft) = (&ledger.trust.root().root_keys, RootDraft::new(next.clone()));
+    let signers = old_keys.len() + next.root_keys.iter().filter(|key| !old_keys.contains(key)).count();
+    let body_bytes = encoding::size(&draft) + draft.fields().len() + signers * ENDORSEMENT_BYTES;
+    let bytes = HEAD_BYTES + body_bytes + body_bytes / LINKED_SHARE;
+    if bytes > RecentTrust::KEPT_BYTES { Err(IssuerError::RootTooLongForSmall(class.clone(), bytes)) } else { Ok(()) }
 }

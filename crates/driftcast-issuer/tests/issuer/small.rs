@@ -1,8 +1,8 @@
 //! Classes that are marked for small devices: their forms, their refusals, and ordinary devices taking them.
 
 use driftcast_core::payload::CODEC_LINEAR;
-use driftcast_core::statement::{Audience, RolloutTerms};
-use driftcast_issuer::{Consent, Issuer, IssuerError, RolloutRefusal};
+use driftcast_core::statement::{Audience, RecentTrust, ReleaseKey, RolloutTerms};
+use driftcast_issuer::{Change, Consent, Issuer, IssuerError, RolloutRefusal};
 
 use crate::support::station::{RADIO, Station};
 use crate::support::{Rig, class, id_lists, noise};
@@ -48,4 +48,18 @@ fn a_long_bundle_and_a_rollout_are_refused_until_the_mark_is_taken_off() {
     assert!(matches!(refused, Err(IssuerError::Rollout(_, RolloutRefusal::Small))), "{refused:?}");
     let freed = marking(&rig, false).publish(&gate, long, true, rig.tick()).unwrap();
     assert!(!freed.release.is_small && freed.record.patch_bytes.is_some_and(|bytes| bytes < 100));
+}
+
+#[test]
+fn a_root_is_refused_before_it_is_too_long_for_small_devices() {
+    let (rig, mut longest) = (Rig::new(3), 0);
+    marking(&rig, true).publish(&class("gate"), noise(3, 9), false, rig.tick()).unwrap();
+    let refusal = (0..16).find_map(|delegate| {
+        let classes = (0..8).map(|number| class(&format!("a-class-of-delegate-{delegate}-{number}"))).collect();
+        let change = Change { delegate: vec![ReleaseKey::new(rig.key().public(), classes)], ..Change::default() };
+        let proposal = rig.issuer.propose(&change, &[], rig.tick(), &mut || rig.secret());
+        proposal.map(|it| longest = rig.issuer.accept(&it).unwrap().trust.roots().last().unwrap().len_bytes()).err()
+    });
+    assert!(matches!(refusal, Some(IssuerError::RootTooLongForSmall(..))), "{refusal:?}");
+    assert!((2200..=RecentTrust::KEPT_BYTES).contains(&longest), "{longest}");
 }
