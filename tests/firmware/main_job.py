@@ -95,6 +95,8 @@ class Air(threading.Thread):
                     for frame in filter(None, frames):
                         if rng.random() < 0.2:
                             self.give(frame[:-1] + (b"a" if frame[-1:] != b"a" else b"b"))
+                            # Symbols of a payload that nobody has signed fill the memory in which early ones wait.
+                            self.give(b"\0\x40" + rng.randbytes(99).hex().encode())
                         elif self.give(frame):
                             self.frames_left -= 1
 
@@ -108,7 +110,9 @@ class Air(threading.Thread):
 
 def main(program, cleanup):
     def run(*arguments):
-        return subprocess.run([program, *arguments], check=True, stdout=subprocess.PIPE, text=True).stdout
+        done = subprocess.run([program, *arguments], capture_output=True, text=True, check=False)
+        assert done.returncode == 0, done.stderr
+        return done.stdout
 
     def publish(*options):
         Path("rules").write_text("".join(sorted(rules)))
@@ -131,7 +135,8 @@ def main(program, cleanup):
     version = publish("--small")
     air = Air()
     link = f"kiss://127.0.0.1:{air.server.getsockname()[1]}?direction=send&mtu=200&rate=200kbit"
-    issuer = subprocess.Popen([program, "issuer", "run", "issuer", "--link", link])
+    issuer = subprocess.Popen([program, "issuer", "run", "issuer", "--link", link], stderr=cleanup.enter_context(open("log", "w")))
+    cleanup.push(lambda failure, *_: failure and print(Path("log").read_text()[-4000:]))
     cleanup.callback(issuer.wait)
     cleanup.callback(issuer.kill)
 
@@ -159,10 +164,15 @@ def main(program, cleanup):
     run("list", "add", "issuer", "badges", stolen)
     board.until(f"badge {stolen}", ": listed")
 
-    run("issuer", "rotate", "issuer")
+    # The most classes and more roots than it keeps take the most memory.
+    Path("other").write_text("other")
+    for number in range(61):
+        run("issuer", "publish", "issuer", f"other-{number}", "other")
+    for _ in range(8):
+        run("issuer", "rotate", "issuer")
     rules += [f"{rng.getrandbits(128):032x}\n" for _ in range(20)]
     version = publish("--urgent")
-    board.until("status gate", rf"epoch 2, .* version: Some\(Version\({version}\)\)")
+    board.until("status gate", rf"epoch 9, .* version: Some\(Version\({version}\)\)")
     assert board.ask("read 33000") == f"read 33000: {sorted(rules)[1000].strip()}"
     board.until(f"badge {good}", ": clear")
     # The emulated clock does not keep pace with the real one, so it is set a little ahead.
@@ -173,7 +183,7 @@ def main(program, cleanup):
     air.reach(board, 0)
     board.cut_power()
     board = power_on()
-    assert re.search(rf"epoch 2, .* Some\(Version\({version}\)\), len: 50655, age_s: None", board.ask("status gate"))
+    assert re.search(rf"epoch 9, .* Some\(Version\({version}\)\), len: 50655, age_s: None", board.ask("status gate"))
     assert [board.ask(f"badge {badge}").split()[-1] for badge in [stolen, good]] == ["listed", "clear"]
     print("the main job works on an emulated Cortex-M4")
 
