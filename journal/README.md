@@ -72,6 +72,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Why 8 MB over loopback took twice as long as in format 1](loopback.md)
 - [Reloading a daemon's settings](reloading.md)
 - [A device inside a C program](c-library.md)
+- [A receiver for microcontrollers](small-receiver.md)
 - [An image, gateways in Kubernetes, and a dashboard](containers-and-dashboards.md)
 - [Running a hook at least once](hooks.md)
 - [Serving bundles to OPA](serving-bundles.md)
