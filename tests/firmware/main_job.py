@@ -135,7 +135,8 @@ def main(program, cleanup):
     version = publish("--small")
     air = Air()
     link = f"kiss://127.0.0.1:{air.server.getsockname()[1]}?direction=send&mtu=200&rate=200kbit"
-    issuer = subprocess.Popen([program, "issuer", "run", "issuer", "--link", link], stderr=cleanup.enter_context(open("log", "w")))
+    with open("log", "w") as log:
+        issuer = subprocess.Popen([program, "issuer", "run", "issuer", "--link", link], stderr=log)
     cleanup.push(lambda failure, *_: failure and print(Path("log").read_text()[-4000:]))
     cleanup.callback(issuer.wait)
     cleanup.callback(issuer.kill)
