@@ -188,13 +188,12 @@ pub fn reproduce_with(
     may_use_large_model: bool,
     mut is_right: impl FnMut(&[u8]) -> bool,
 ) -> Option<Vec<u8>> {
-    let methods: [&dyn Fn() -> Option<Vec<u8>>; 6] = [
+    let methods: [&dyn Fn() -> Option<Vec<u8>>; 5] = [
         &|| wrap::compress(bytes, MAX_MODEL_BYTES),
         &|| Some(whole::compress(bytes)),
         &|| may_use_large_model.then(|| wrap::compress(bytes, FIRST_MAX_MODEL_BYTES))?,
         &|| may_use_large_model.then(|| whole::compress_with(bytes, FIRST_MAX_MODEL_BYTES)),
         &|| Some(whole::compress_as_format_1(bytes)),
-        &|| (bytes.len() as u64 <= driftcast_base::MAX_SMALL_BUNDLE_BYTES).then(|| small::checkpoint(bytes)),
     ];
     let mut made = methods.into_iter().take_while(|_| !driftcast_base::is_cancelled()).filter_map(|method| method());
     made.find(|checkpoint| is_right(checkpoint))

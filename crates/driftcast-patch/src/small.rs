@@ -52,7 +52,6 @@ mod tests {
             prop_assert_eq!(&crate::apply(&old, &diff(&old, &new, is_list), new.len()).unwrap(), &new);
             let stored = checkpoint(&new);
             prop_assert_eq!(&crate::decompress(&stored, new.len()).unwrap(), &new);
-            prop_assert!(crate::reproduce(&new, |made| made == stored).is_some());
         }
     }
 }

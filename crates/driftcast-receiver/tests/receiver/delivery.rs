@@ -1,11 +1,12 @@
 //! What a release costs a receiver, in frames and in flash.
 
 use driftcast_core::Bytes;
+use driftcast_issuer::Setup;
 use driftcast_receiver::{Taken, Trouble};
 
 use crate::chip::Chip;
 use crate::support::station::{BEAM, Station};
-use crate::support::{class, id_lists, noise};
+use crate::support::{Rig, class, id_lists, noise, quick};
 use crate::yard::{CLASS, Yard};
 
 /// A bundle of 50 kB, and then a change that fits the statement, one of 20 ids and one of 100.
@@ -59,6 +60,19 @@ fn it_needs_hardly_more_frames_than_a_daemon_at_a_fifth_lost() {
     }
     let [own, daemons] = [0, 1].map(|who| small.iter().flatten().map(|needed| needed[who]).sum::<usize>());
     assert!(100 * own <= 115 * daemons, "{own} frames against {daemons}");
+}
+
+#[test]
+fn longer_frames_and_symbols_serve_too() {
+    for (fleets_mtu, links_mtu) in [(200, 256), (200, 1400), (256, 256), (432, 432), (1400, 1400)] {
+        let mut yard = Yard::with_mtu(Rig::with(1, &Setup { mtu: fleets_mtu, ..quick() }), links_mtu);
+        let (mut gate, mut dice) = (yard.gate(), fastrand::Rng::with_seed(1));
+        for (bundle, seconds) in versions(1).into_iter().zip([400, 90, 90, 90]) {
+            yard.publish(&bundle, true);
+            gate.hear(yard.air(seconds).iter().filter(|_| dice.f64() >= 0.2));
+            assert!(gate.active() == Some(bundle), "{fleets_mtu}, {links_mtu}: {:?}", gate.status());
+        }
+    }
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! An issuer whose relay has a beam of 4 kbit/s, and a gate that listens to it.
 
-use driftcast_core::node::LinkId;
+use driftcast_core::node::{LinkConfig, LinkId};
 use driftcast_core::statement::Release;
 use driftcast_core::{Bytes, Now, Timestamp};
 use driftcast_issuer::{Consent, Feed, Issuer};
@@ -28,9 +28,13 @@ impl Yard {
     }
 
     pub fn of(rig: Rig) -> Self {
+        Self::with_mtu(rig, BEAM.mtu)
+    }
+
+    pub fn with_mtu(rig: Rig, mtu: usize) -> Self {
         let (mut relay, feed) = Station::relay(&rig);
         relay.now.wall_trusted = true;
-        let link = relay.node.add_link(relay.now, BEAM.link(0));
+        let link = relay.node.add_link(relay.now, LinkConfig { mtu, ..BEAM.link(0) });
         Self { rig, relay, feed, link }
     }
 

@@ -121,6 +121,10 @@ impl Recipe {
             self.skip_to_end(inputs, storage)
         };
         let Some(bundle) = bundle else { return Ok(None) };
+        if release.has_small_forms() {
+            let stored = Bytes::from(patch::small::checkpoint(&bundle));
+            return Ok(checkpoint.matches(&memo::sha256(&stored)).then_some(stored));
+        }
         let cipher = cipher_of(release, storage);
         let copy_bytes = cipher.generation().map_or(0, |_| checkpoint.len);
         let measure =
