@@ -35,6 +35,7 @@ mod riders;
 mod rig;
 mod rollouts;
 mod schedule_clocks;
+mod skipped_revocations;
 mod stalls;
 mod stand_ins;
 mod superseding;
