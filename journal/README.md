@@ -162,6 +162,8 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [A fountain's table as revisions](beam-table-revisions.md)
 - [Sharing a beam between a fountain and earlier listeners](beam-earlier-listeners.md)
 - [A revocation rides on the stragglers' frames](riders.md)
+- [Capsules on a beam of many classes](beam-capsules.md)
+- [What holders and beams cannot do](limits-of-holders-and-beams.md)
 
 ## Shared radios
 

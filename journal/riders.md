@@ -57,6 +57,11 @@ third of the beam. Sending stragglers an older release's stream would help it, b
 
 The whole of `day-real`, for three hours on the fresh seeds 9101 to 9108, has a C99 of 3.44, 2.99, 3.08, 2.79, 3.71, 3.22, 3.18 and 3.01. The mean is 3.18, where other seeds had 3.80 before. Every promise held.
 
+## With the default `--mtu`
+
+Those figures are for an issuer whose `--mtu` is the beam's 340. The default is 200, and symbols then have 168 bytes. Only one fits a frame, a shard was longer than that, and so nothing ever rode.
+The beam now also tries shards as short as each carrier's frames, and takes the size that brings the most bytes a second.
+
 ## What junk costs
 
 By the `junk_cost` example, in a test build on a busy machine, a signature check took 40 µs. A false rider took 11 µs of a listener that wanted its carrier. It took 24 µs of one that had a carrier of 128 KB,

@@ -34,10 +34,25 @@ The last row flatters the radio a little, since the simulator charged nothing fo
   revocation after it, `sat-10s` with a list of 300 KB took 235 s. The issuer now judges the log's age by how fast those 16 releases have added to it.
 - **A release's statement went out only once in 10 s.** A listener that lost it could use none of that release's symbols. A new urgent statement is now repeated after one cycle.
 
-With 300 KB the case is still slower than with 1 MB. Its checkpoint of 145 KB really is new for the first half hour, and is small enough to [arrive with the revocation](beam-units.md#what-was-not-as-simple), so it has most of the beam then.
-On seed 1 it takes 134 s, and 98 with 400 KB, whose checkpoint is too long for that. The gate had failed with 300 KB, and now runs 400 KB. The full 1 MB took 142 s before this work, and was not run again.
-
 On the fresh seeds 9101 to 9108, `sat-5min` has a mean of 4.8 s and `sat-1min` of 17.0.
+
+## A list of 300 KB
+
+Its checkpoint of 141 KB really is new for the first half hour. It is small enough to [arrive with the revocation](beam-units.md#what-was-not-as-simple), so it has 72% of the beam then. The gate failed with 134 s, and was changed to
+run 400 KB, which hid the fault. It runs 300 KB again.
+
+I had blamed the checkpoint, but a trace showed where the other 28% went. A capsule had 24%, and the plain lane 4%. Each capsule sent four shards before the next release ended it, and so was of no use to a truck that lacked five.
+Such a truck spent whole stays on nothing.
+
+| On seed 1, each by itself | C99 |
+|---|---|
+| As it was | 134 |
+| Checkpoints of up to 190 KB go in the stream | 99 |
+| **No capsule unless its release is likely to last twice as long as most listeners need** | 101 |
+
+The second would take the capsules from every quiet list of that size, such as `day-real`'s. The third judges a release's life by the gap before it, or by its own age if that is longer.
+Its figure includes a smaller change: a payload's first anchor now covers the next cycle, where it covered one that was never sent. A busy stream's payload lasts two cycles, and the second had only one anchor.
+Starting at an aligned leaf also saved 45 bytes of each anchor, but 200 blind senders then repeated each other in nearly half of their frames, so that is gone.
 
 ## Shards that add up across releases were not built
 

@@ -26,7 +26,10 @@ impl Uplink {
     }
 
     pub fn with_link(classes: usize, bundle_bytes: usize, link: LinkConfig) -> Self {
-        let mut signer = Signer::new(BEAM.mtu, 12);
+        Self::signed_by(Signer::new(BEAM.mtu, 12), classes, bundle_bytes, link)
+    }
+
+    pub fn signed_by(mut signer: Signer, classes: usize, bundle_bytes: usize, link: LinkConfig) -> Self {
         let config = Config { classes: Some([].into()), ..Config::default() };
         let publish = |class: usize| signer.whole(&format!("zone{class}"), &noise(class as u64, bundle_bytes), false);
         let newest: Vec<_> = (0..classes).map(publish).collect();

@@ -4,6 +4,7 @@ mod airtime;
 mod beam_heartbeats;
 mod beam_newcomers;
 mod beam_revocations;
+mod beam_streams;
 mod beams;
 mod bulk;
 mod capsules;

@@ -157,12 +157,12 @@ impl<'a> DemandBuilder<'a> {
     }
 
     /// A staged release is routine news, and has lanes for what the general one does not bring. A dear one is left out while
-    /// a revocation is within its promised time, since its minimum share could take most of the beam.
+    /// a lone revocation is within its promised time, since its minimum share could take most of the beam.
     fn add_staged(&mut self, general: &Release) {
         let Some(staged) = general.staged() else { return };
         let step_bytes = staged.offset_of(general.tip()).map(|offset| staged.log_len() - offset);
         let is_dear = step_bytes.unwrap_or(typical_bytes(staged)) > self.config.bytes_in(DEAR_US);
-        if !(is_dear && self.urgency.has_young_revocation()) {
+        if !(is_dear && self.urgency.has_lone_revocation()) {
             self.add_release(staged, Role::Staged(step_bytes));
         }
     }
@@ -288,7 +288,8 @@ impl<'a> DemandBuilder<'a> {
                 Role::Staged(Some(bytes)) => part(bytes),
                 _ => typical_bytes.max((spec.len / STREAM_PARTS).min(STREAM_LAGS * typical_bytes)),
             };
-            let mut item = Item { payload: Some(*spec), need_bytes, ..alone() };
+            let is_awaited = release.opens_with_checkpoint && urgent.is_some();
+            let mut item = Item { payload: Some(*spec), need_bytes, is_awaited, ..alone() };
             let is_newest = !matches!(role, Role::Shortcut(_) | Role::Passed(Sequel::Dear) | Role::Staged(_));
             if *spec == release.checkpoint.payload && is_newest {
                 item = checkpoints::or_former(item, release, self.view, self.terms.sent);

@@ -21,6 +21,7 @@ mod shards;
 mod shares;
 mod shortcuts;
 mod takeover;
+mod thin;
 mod turns;
 mod unit;
 mod urgency;
@@ -157,7 +158,7 @@ impl Carousel {
         let begun = begun.max_by_key(|bid| self.programmes[bid.place].item.precedence());
         let Some(bid) = begun.or_else(|| self.turns.next(&due)) else { return allowed };
         *out = self.programmes[bid.place].lane.next_frame(view, effects).unwrap_or_default();
-        let is_carrier = self.programmes[bid.place].item.spare_bytes > 0;
+        let is_carrier = self.programmes[bid.place].item.rider_bytes > 0;
         if let Some(Programme { lane: Lane::Shards(shards), .. }) = self.programmes.iter_mut().find(|it| it.item.rides)
             && self.calm.allows(&shards.offer, now)
             && is_carrier

@@ -52,11 +52,11 @@ impl Plain {
             (lane.statements, lane.cycles) = (statements, None);
         }
         if let Some(spec) = &item.payload {
-            let Item { need_bytes, share, is_tight, spare_bytes, .. } = *item;
-            let audience = Audience { need_bytes, share, is_tight, spare_bytes, statement_frames };
+            let Item { need_bytes, share, is_tight, is_awaited, rider_bytes, .. } = *item;
+            let audience = Audience { need_bytes, share, is_tight, is_awaited, rider_bytes, statement_frames };
             // Frames that have no room for a rider go without.
             let rhythm = Rhythm::choose(spec.geometry(), config, &audience)
-                .or_else(|| Rhythm::choose(spec.geometry(), config, &Audience { spare_bytes: 0, ..audience }))?;
+                .or_else(|| Rhythm::choose(spec.geometry(), config, &Audience { rider_bytes: 0, ..audience }))?;
             let mut rotation = lane.symbols.map_or_else(|| Rotation::new(spec, *link, config, rng), |(kept, _)| kept);
             rotation.refill(view.holdings.get(&spec.id)?, effects);
             lane.symbols = Some((rotation, rhythm));

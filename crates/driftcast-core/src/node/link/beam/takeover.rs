@@ -46,8 +46,9 @@ pub fn min_shares(
     }
     let item = Item { is_fast: true, ..Item::of(takeover.on_air.description.statement(), Traffic::Ordinary) };
     let min_shares = takeover.min_shares(ranking::all_fit(&demand.units, demand.items.len()));
-    // Its changes need no haste in their own lanes.
-    let served = takeover.served.iter().map(|it| Unit::of(Group { lack: Lack::Backlog, ..it.group }, it.need));
+    // Few listeners need its changes in their own lanes.
+    let few = |group| Group { lack: Lack::Backlog, is_typical: false, ..group };
+    let served = takeover.served.iter().map(|it| Unit::of(few(it.group), it.need));
     demand.units = served.chain(takeover.unserved).collect();
     demand.items.push(item);
     min_shares
@@ -153,7 +154,8 @@ impl<'a> Takeover<'a> {
         }
         let claims = served.iter().filter(|it| has_rival && it.group.has_claim());
         let rank = claims.map(|it| it.group.rank).fold(Rank::Routine, Rank::min);
-        let kept = ranking::kept_share(waiting.iter().filter(|it| it.need.bytes > 0 && serves(&it.need).is_none()));
+        let has_entry = |need: &Need| releases.iter().any(|it| it.item == Some(need.item) && it.entry.is_some());
+        let kept = ranking::kept_share(waiting.iter().filter(|it| has_entry(&it.need) && serves(&it.need).is_none()));
         let place = items.len();
         suits.then_some(Self { on_air, config, urgency, releases, served, unserved, waiting, kept, rank, place })
     }
