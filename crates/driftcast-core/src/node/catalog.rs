@@ -56,6 +56,8 @@ pub struct Catalog {
     pub orphans: Orphans,
     /// Whether the node takes no class, as the issuer's does.
     pub is_issuers: bool,
+    /// See [`Node::relay_others`](super::Node::relay_others).
+    pub has_no_outlet: bool,
 }
 
 impl Catalog {
@@ -84,6 +86,7 @@ impl Catalog {
             digest: [0; 4],
             twin_root: None,
             orphans: Orphans::default(),
+            has_no_outlet: false,
             is_issuers: config.classes.as_ref().is_some_and(|classes| classes.is_empty()),
         };
         for (name, version) in &floor.versions {

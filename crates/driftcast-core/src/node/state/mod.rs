@@ -50,8 +50,6 @@ const SCRUB_US: u64 = 1800 * 1_000_000;
 pub struct State {
     pub config: Profile,
     pub is_on_battery: bool,
-    /// See [`Node::relay_others`](super::Node::relay_others).
-    pub has_no_outlet: bool,
     /// Whether it has had a link that only receives.
     is_listener: bool,
     clock: Clock,
@@ -142,7 +140,6 @@ impl State {
             spring: Spring::new(seed),
             config,
             is_on_battery: false,
-            has_no_outlet: false,
             is_listener: false,
             clock,
             admission,

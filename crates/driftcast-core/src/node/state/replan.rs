@@ -18,7 +18,7 @@ use crate::{ClassId, Now, Uptime};
 impl State {
     /// Whether the device holds the classes that it does not take.
     pub(in crate::node) fn relays(&self) -> bool {
-        !self.is_on_battery && !self.has_no_outlet
+        !self.is_on_battery && !self.catalog.has_no_outlet
     }
 
     pub fn replan_if_stale(&mut self, now: Now) {
