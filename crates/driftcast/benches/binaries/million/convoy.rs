@@ -9,6 +9,7 @@ use driftcast::daemon::Clock;
 use driftcast_core::Uptime;
 use driftcast_core::wire::Part;
 
+use super::census;
 use super::light::{NEVER, Truck, Turn};
 use super::load::{ARRIVAL_US, FIRST_HOST, Roster};
 use super::path::{Path, Wheel};
@@ -111,7 +112,7 @@ impl Convoy {
             self.witness.tally.straggler.store(0, Relaxed);
             println!("    a straggler: {}", self.trucks[(straggler - self.lane.hosts.start) as usize].0);
         }
-        let (mut has_emptied, mut counts) = (true, [0; 2]);
+        let (mut has_emptied, mut counts) = (true, census::Counts::default());
         for place in self.watch.readable() {
             has_emptied &= self.receive(place);
         }
@@ -120,8 +121,12 @@ impl Convoy {
             && let Some(((number, event), late_us)) = self.events.take(now)
         {
             (served, lag_us) = (served + 1, lag_us.max(late_us));
-            counts[0] += u64::from(matches!(event, Event::Sent(..)));
-            counts[1] += u64::from(matches!(event, Event::Frame(..) | Event::Symbols(..)));
+            match &event {
+                Event::Alarm(_) => {}
+                Event::Sent(_, frame) => counts[census::going_up(frame)] += 1,
+                Event::Frame(_, frame) => counts[census::going_down(frame)] += 1,
+                Event::Symbols(..) => counts[census::SYMBOLS] += 1,
+            }
             self.serve(now, number, event);
         }
         if served > 0 {
@@ -129,8 +134,7 @@ impl Convoy {
             tally.note(self.arrivals.drain(..));
             tally.useful_bytes.fetch_add(std::mem::take(&mut self.useful_bytes), Relaxed);
             board.wrong.fetch_add(std::mem::take(&mut self.wrong), Relaxed);
-            board.sent_frames.fetch_add(counts[0], Relaxed);
-            board.received_frames.fetch_add(counts[1], Relaxed);
+            self.path.censuses[0].add(counts);
             board.longest_lag_us.fetch_max(lag_us, Relaxed);
         }
         has_emptied && served < EVENTS_A_TURN

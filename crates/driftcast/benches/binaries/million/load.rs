@@ -145,7 +145,7 @@ impl Load {
         }
 
         let light = (roster.plan.trucks - roster.first_light()) as usize;
-        let lanes: Vec<_> = deal(&mut next, light, LIGHT_THREADS).into_iter().map(Lane::new).collect();
+        let lanes: Vec<_> = deal(&mut next, light, roster.plan.light_threads).into_iter().map(Lane::new).collect();
         for lane in &lanes {
             let witness = Witness::new(&office.trust, office.archive.clone(), office.tally.clone(), &parcel);
             let mut convoy = Convoy::new(lane.clone(), gateways, path.clone(), roster.clone(), witness);

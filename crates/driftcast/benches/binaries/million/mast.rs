@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use driftcast::daemon::Clock;
 
+use super::census;
+use super::load::{DAEMONS, FIRST_HOST};
 use super::path::{Path, Wheel};
 use super::port::Port;
 
@@ -53,9 +55,16 @@ impl Mast {
                 }
             });
         }
+        let mut counts = census::Counts::default();
         while let Some(((place, from, to, datagram), _)) = self.crossing.take(now) {
             self.ports[place].send(from, to, &datagram);
+            let (truck, kind) = match to.ip() {
+                IpAddr::V4(to) if place < outer => (to, census::going_down(&datagram)),
+                _ => (from, census::going_up(&datagram)),
+            };
+            counts[kind] += u64::from(truck.to_bits() >= FIRST_HOST + DAEMONS);
         }
+        self.path.censuses[1].add(counts);
         has_emptied
     }
 }

@@ -1,12 +1,13 @@
 //! What one thread's light trucks judge their frames by. It verifies each statement and capsule once, and compares every
 //! later copy with that, byte for byte. Each symbol is checked against its signed root.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use driftcast_core::capsule::{Shape, Shard, Solver};
 use driftcast_core::parcel::Parcel;
-use driftcast_core::payload::{Branch, PayloadSpec, Tree};
+use driftcast_core::payload::{Branch, PayloadSpec, ProofError, Tree};
 use driftcast_core::statement::{Assembly, Head, Kind, Release, Statement, Trust};
 use driftcast_core::wire::{Advert, Inventory, Synopsis};
 use driftcast_core::{ClassId, Version, sha256};
@@ -22,7 +23,8 @@ pub type Number = u32;
 pub enum News {
     Release(Number),
     Heartbeat(Version),
-    Root,
+    /// A root, or only some pieces of a statement. Those of one that is not known yet cannot be checked.
+    Nothing,
 }
 
 /// One release for each class. Many trucks know the same, or hold the same.
@@ -100,12 +102,17 @@ impl Witness {
     /// `None` if the issuer did not sign the statement that has these pieces.
     pub fn judge_pieces(&mut self, pieces: &[&[u8]]) -> Option<News> {
         if let Some((known, news)) = self.by_head.get(pieces[0]) {
-            return known.pieces().iter().eq(pieces.iter().copied()).then_some(*news);
+            let is_genuine = known.pieces().iter().zip(pieces).all(|(own, piece)| own == piece);
+            return match pieces.len().cmp(&known.pieces().len()) {
+                Ordering::Less if is_genuine => Some(News::Nothing),
+                Ordering::Equal if is_genuine => Some(*news),
+                _ => None,
+            };
         }
         let mut assembly = [Assembly::new(&Head::parse(pieces[0]).ok()?)];
         pieces[1..].iter().try_for_each(|piece| Assembly::offer(&mut assembly, piece).map(drop))?;
         let [assembly] = assembly;
-        self.judge(assembly.finish()?)
+        assembly.finish().map_or(Some(News::Nothing), |statement| self.judge(statement))
     }
 
     /// Returns whether the shard is genuine, as far as those of its capsule have come.
@@ -139,6 +146,13 @@ impl Witness {
         self.by_tag.get(&tag)?.iter().copied().find(|it| self.payloads[*it as usize].1.verify(branch).is_ok())
     }
 
+    /// Whether a branch fits none of the payloads that it may be of. One whose anchor was lost may be genuine.
+    pub fn is_forged(&mut self, tag: [u8; 2], branch: &Branch<'_>) -> bool {
+        let is_refuted =
+            |it: &Number| self.payloads[*it as usize].1.verify(branch).is_err_and(|why| why != ProofError::Unanchored);
+        self.by_tag.get(&tag).is_some_and(|numbers| numbers.iter().all(is_refuted))
+    }
+
     pub fn payload_of(&self, spec: &PayloadSpec) -> Number {
         *self.by_tag[&spec.id.tag()].iter().find(|it| self.payloads[**it as usize].0 == *spec).unwrap()
     }
@@ -149,7 +163,7 @@ impl Witness {
         }
         let news = match statement.head().kind {
             Kind::Heartbeat => News::Heartbeat(self.trust.verify_heartbeat(&statement).ok()?.counter),
-            Kind::Root => self.trust.roots().contains(&statement).then_some(News::Root)?,
+            Kind::Root => self.trust.roots().contains(&statement).then_some(News::Nothing)?,
             _ => {
                 let release = self.trust.verify_release(&statement).ok()?;
                 for spec in release.payloads() {

@@ -1,8 +1,9 @@
-//! The whole job at once: two issuer machines on an S3 server, many writers to three uneven lists, four gateways, bundles on
-//! their way and a million trucks. A mass revocation comes, and at its peak a gateway and an issuer are killed.
+//! The whole job at once: two issuer machines on an S3 server, many writers to three uneven lists, four gateways and bundles
+//! on their way. A mass revocation comes, and at its peak a gateway and an issuer are killed.
 //!
-//! It needs `weed` on the path, and 24 cores. `DRIFTCAST_TRUCKS` and `DRIFTCAST_REAL_NODES` set the size, and
-//! `DRIFTCAST_MBIT` each gateway's uplink. See `journal/where-the-time-goes.md`.
+//! A million trucks need more than the 12 cores that the issuer and four gateways leave of 32. So it has half as many, and
+//! each gateway has half its cores. `DRIFTCAST_TRUCKS`, `DRIFTCAST_REAL_NODES`, `DRIFTCAST_GATEWAY_CORES` and
+//! `DRIFTCAST_MBIT` set other sizes. It needs `weed` on the path. See `journal/the-whole-job.md`.
 
 mod score;
 mod writers;
@@ -29,12 +30,12 @@ use crate::support::{Fleet, address, noise, succeeds, wait_until};
 use crate::weed::Weed;
 use crate::{Sheet, Target, usage};
 
-const TRUCKS: u32 = 1_000_000;
-/// The load has only half of the machine.
-const REAL_NODES: u32 = 2_000;
+const TRUCKS: u32 = 500_000;
+const REAL_NODES: u32 = 1_000;
+const GATEWAY_CORES: usize = 2;
 const GATEWAYS: usize = 4;
-/// The load must check every symbol, and has no cores for the 10,000 that a gateway should have.
-const MBIT: u64 = 2_500;
+/// Each gateway's uplink. The load must check every symbol, and has no cores for the 5,000 that half a gateway should have.
+const MBIT: u64 = 1_250;
 /// How many ids each list starts with.
 const IDS: [usize; LISTS as usize] = [1_000_000, 20_000, 500];
 /// The tally's number for a list's urgent class is so much higher than its base's.
@@ -56,13 +57,21 @@ const ALARM_GAP_S: f64 = 5.0;
 const BATCH: &str = "30s";
 const SAMPLE_GAP: Duration = Duration::from_millis(100);
 
-/// An urgent addition, and the seconds after which each daemon answered "listed".
-type Revocation = (Ack, Vec<f64>);
+/// An urgent addition, and the seconds after which the first gateway and each daemon answered "listed".
+struct Revocation {
+    ack: Ack,
+    gateway_s: f64,
+    daemons_s: Vec<f64>,
+}
 
 pub fn measure(sheet: &mut Sheet) {
-    let (cores, rate_bps) = (Cores::allowed(), super::setting("DRIFTCAST_MBIT", MBIT) * 1_000_000);
+    let cores = Cores::with_busy_issuer(super::setting("DRIFTCAST_GATEWAY_CORES", GATEWAY_CORES));
+    let rate_bps = super::setting("DRIFTCAST_MBIT", MBIT) * 1_000_000;
+    // Two are left to the real nodes.
+    let light_threads = cores.beside_servers(GATEWAYS).len() - 2;
     let (gateways, round_trips_ms, bundles, has_lists) = (GATEWAYS, 70..=350, BUNDLES, true);
-    let plan = Plan { gateways, rate_bps, round_trips_ms, bundles, has_lists, ..Plan::new(TRUCKS, REAL_NODES) };
+    let plan =
+        Plan { light_threads, gateways, rate_bps, round_trips_ms, bundles, has_lists, ..Plan::new(TRUCKS, REAL_NODES) };
     most_open_files();
     site::apart(|| {
         let weed = site::on(cores.of_issuer(), || Weed::start(address().ip()));
@@ -106,15 +115,19 @@ fn look_up(at: std::net::SocketAddr, list: u16, id: &str) -> serde_json::Value {
     reply.ok().and_then(|(_, body)| body.parse().ok()).unwrap_or_default()
 }
 
-/// Asks each daemon until it answers "listed".
+/// Asks the first gateway until it answers "listed", and each daemon.
 fn follow(ack: Ack, revocations: &Mutex<Vec<Revocation>>) {
-    let (mut waiting, mut times_s) = (Vec::from_iter(0..DAEMONS), Vec::new());
-    while !waiting.is_empty() && ack.at.elapsed().as_secs_f64() < PATIENCE_S {
+    let (mut waiting, mut gateway_s, mut daemons_s) = (Vec::from_iter(0..DAEMONS), f64::INFINITY, Vec::new());
+    let (is_listed, elapsed_s) =
+        (|at| look_up(at, ack.list, &ack.ids[0])["listed"] == true, || ack.at.elapsed().as_secs_f64());
+    while !waiting.is_empty() && elapsed_s() < PATIENCE_S {
         thread::sleep(SAMPLE_GAP / 2);
-        let listed = waiting.extract_if(.., |it| look_up(daemon_at(*it), ack.list, &ack.ids[0])["listed"] == true);
-        times_s.extend(listed.map(|_| ack.at.elapsed().as_secs_f64()));
+        if gateway_s.is_infinite() && is_listed(gateway_at(0)) {
+            gateway_s = elapsed_s();
+        }
+        daemons_s.extend(waiting.extract_if(.., |it| is_listed(daemon_at(*it))).map(|_| elapsed_s()));
     }
-    revocations.lock().unwrap().push((ack, times_s));
+    revocations.lock().unwrap().push(Revocation { ack, gateway_s, daemons_s });
 }
 
 /// Publishes the large bundle that every truck takes, and then the small ones, from the machine that stays.
@@ -172,7 +185,7 @@ fn run(sheet: &mut Sheet, scene: &mut Scene, machines: &Machines, desk: &Desk) {
     });
     let (spent, seconds) = (scene.counts().since(before), started.elapsed().as_secs_f64());
     let mut revocations = revocations.into_inner().unwrap();
-    revocations.sort_by_key(|(ack, _)| ack.at);
+    revocations.sort_by_key(|it| it.ack.at);
     score::revocations(sheet, scene, &revocations, (started, lost_at), &samples);
     score::bulk(scene, mass, spent.useful_bytes as f64 * 8e-9 / seconds);
     let [lag_s, real_lag_s] = scene.load.boards.each_ref().map(|it| it.longest_lag_us.load(Relaxed) as f64 / 1e6);

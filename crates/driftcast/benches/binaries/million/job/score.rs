@@ -67,7 +67,7 @@ fn first_versions(scene: &Scene, revocations: &[Revocation]) -> Vec<Bundle> {
             }
         }
     }
-    let first_version = |(ack, _): &Revocation| {
+    let first_version = |Revocation { ack, .. }: &Revocation| {
         let (class, id) = (URGENT + ack.list, ack.ids[0].parse().unwrap());
         let lists_it = |file| list::look_up(&id, None, Some(file)) == Finding::Listed;
         let first = files.iter().find(|(bundle, file)| bundle.class == class && lists_it(file));
@@ -93,7 +93,7 @@ fn scores(scene: &Scene, revocations: &[Revocation]) -> Vec<(f64, [Score; 3])> {
         let before = std::mem::replace(&mut held[truck as usize][usize::from(list)], bundle.place);
         let is_new = |first: &Bundle| first.class == bundle.class && (before + 1..=bundle.place).contains(&first.place);
         for (place, _) in firsts.iter().enumerate().filter(|(_, first)| is_new(first)) {
-            let time_s = at.saturating_duration_since(revocations[place].0.at).as_secs_f64();
+            let time_s = at.saturating_duration_since(revocations[place].ack.at).as_secs_f64();
             times_s[place][groups[truck as usize]].push(time_s);
         }
     }
@@ -115,17 +115,15 @@ pub fn revocations(
 ) {
     let (scores, since_s) = (scores(scene, all), |at: Instant| at.duration_since(times.0).as_secs_f64());
     let (ids, lost_s) = (Vec::from_iter(all.iter().zip(&scores)), since_s(times.1));
-    if std::env::var_os("DRIFTCAST_EACH_ID").is_some() {
-        for ((ack, daemons_s), (first_s, [light, real, stranded])) in &ids {
-            let (at_s, daemons) = (since_s(ack.at), Score::of(daemons_s, DAEMONS as usize));
-            println!("{at_s:5.1} list {}: {first_s:.2}, {light}, real {real}, {stranded}, daemons {daemons}", ack.list);
-        }
-    }
+    let each = ids.iter().map(|(Revocation { ack, gateway_s, .. }, (first_s, [light, ..]))| {
+        format!("{:.0}:{} {gateway_s:.1}-{first_s:.1}-{:.1}", since_s(ack.at), ack.list, light.times_s[2])
+    });
+    println!("second:list gateway-first-99%: {}", Vec::from_iter(each).join(", "));
     let (start_s, end_s) = (lost_s - LOSS_S, lost_s + LOSS_S);
     for (name, period, target_s) in
         [("before", 0.0..start_s, 5.0), ("at", start_s..end_s, 10.0), ("after", end_s..f64::INFINITY, 5.0)]
     {
-        let ids = Vec::from_iter(ids.iter().filter(|((ack, _), _)| period.contains(&since_s(ack.at))));
+        let ids = Vec::from_iter(ids.iter().filter(|(Revocation { ack, .. }, _)| period.contains(&since_s(ack.at))));
         let spread = |of: &dyn Fn(&Revocation, f64, &[Score; 3]) -> f64| {
             let mut times_s = Vec::from_iter(ids.iter().map(|(it, (first_s, scores))| of(it, *first_s, scores)));
             times_s.retain(|time_s| !time_s.is_nan());
@@ -133,14 +131,14 @@ pub fn revocations(
             times_s.get(times_s.len() / 2).zip(times_s.last()).map_or((f64::NAN, f64::NAN), |(a, b)| (*a, *b))
         };
         let until = |group: Group, share: usize| {
-            spread(&|(ack, _), _, scores| match group {
+            spread(&|Revocation { ack, .. }, _, scores| match group {
                 // They do not take the longest list.
                 Group::Real if ack.list == 0 => f64::NAN,
                 _ => scores[group as usize].times_s[share],
             })
         };
         let show = |(median_s, worst_s): (f64, f64)| format!("{median_s:.1}~{worst_s:.1}");
-        let daemons = spread(&|(_, times_s), _, _| Score::of(times_s, DAEMONS as usize).times_s[3]);
+        let daemons = spread(&|it, _, _| Score::of(&it.daemons_s, DAEMONS as usize).times_s[3]);
         println!(
             "{} ids {name} the loss: first {}, light {}; real {}, {}; all daemons {}; stranded 99% {}",
             ids.len(),
@@ -155,7 +153,8 @@ pub fn revocations(
     }
     let is_busy = |at: Instant| {
         let is_open = |ack_at, ninety_s| (since_s(ack_at)..since_s(ack_at) + ninety_s).contains(&since_s(at));
-        ids.iter().any(|((ack, _), (_, scores))| is_open(ack.at, scores[Group::Light as usize].times_s[1]))
+        ids.iter()
+            .any(|(Revocation { ack, .. }, (_, scores))| is_open(ack.at, scores[Group::Light as usize].times_s[1]))
     };
     print_cores(&Vec::from_iter(samples.windows(2).filter(|pair| is_busy(pair[1].at))));
     let longest_s = samples.iter().map(|it| it.confirmed_age_s).fold(0.0, f64::max);
