@@ -134,7 +134,10 @@ impl Counter {
             self.queue.push(now, claim, Errand { customer, tag, first, runs })
         };
         match (bytes > 0).then(&mut queue)? {
-            Err(Refusal::Wait(pause_us)) => Some(wait(tag, first, pause_us + if ware.is_whole { 0 } else { FETCH_US })),
+            Err(Refusal::Wait(pause_us)) => {
+                Some(wait(tag, first, pause_us + if ware.is_whole { 0 } else { FETCH_US }, false))
+            }
+            Err(Refusal::Busy(pause_us)) => Some(wait(tag, first, pause_us, true)),
             Ok(()) | Err(Refusal::Ignore) => None,
         }
     }
@@ -165,7 +168,7 @@ impl Counter {
     pub fn fill(&mut self, now: Uptime) -> Option<(Target, &Batch)> {
         for (Errand { customer, tag, first, .. }, pause_us) in self.queue.take_late(now) {
             let mut frame = Vec::new();
-            wait(tag, first, pause_us).write(&mut frame);
+            wait(tag, first, pause_us, false).write(&mut frame);
             self.say(customer, &frame);
         }
         if self.current.is_none() && self.queue.is_empty() {
@@ -228,8 +231,8 @@ fn wire_bytes(batch: &Batch, (to, _): Target) -> usize {
     batch.bytes.len() + batch.frames().len() * datagram::overhead_bytes(to)
 }
 
-fn wait(tag: Tag, first: u32, pause_us: u64) -> Draw {
-    Draw::Wait { tag, first, pause_ms: pause_us.div_ceil(1_000).try_into().unwrap_or(u16::MAX) }
+fn wait(tag: Tag, first: u32, pause_us: u64, is_busy: bool) -> Draw {
+    Draw::Wait { tag, first, pause_ms: pause_us.div_ceil(1_000).try_into().unwrap_or(u16::MAX), is_busy }
 }
 
 /// The runs of an ask, cut to the stocked leaves of their subtrees and to so many symbols in all.
