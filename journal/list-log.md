@@ -72,6 +72,26 @@ If two sign bases apart, a device lists the ids of the later one, and cannot tel
 The urgent part still carries the first 2,000, since that works on a machine which lacks the base's file. A base that is signed apart gets the lowest possible mark, and its urgent file drops nothing.
 Otherwise one side's urgent file could take the other's base for one that has what it dropped.
 
+## Two machines that are apart
+
+The program's test of two machines hung once in 18 runs on an overloaded core. The cut-off machine had signed an urgent addition, and the other signed one a moment later. A device has one urgent file, so it took
+the later one, and never listed the first id during the outage. Any fleet with two machines behind a load balancer would have enforced only half of its additions then.
+
+| Option | Why not |
+|---|---|
+| The displaced machine signs its own file again | The other's ids are then missing, and two cut-off machines would take turns for ever |
+| It records the other's ids in its log | A thief's ids would outlive the revocation of his key |
+| It names the other's release as a parent, so that devices call ids clear again | The doubt that holds removals back rests on that release being unreplaced, and so does the alarm of a theft |
+| **It lists both machines' ids in its file, and nowhere else** | Devices list every urgent addition, and still cannot tell of other ids |
+
+A machine signs again only if the winner provably overlooks its release and lacks one of its ids. Without the first condition, it would undo a removal that the other has rightly made since.
+It takes the other's ids even if its own log has removed them, or two machines that had each removed one would never stop. A displaced id is missing for about five seconds.
+
+The script for this found two more faults:
+
+- A machine that could not read a rival's file signed an urgent file that needed a later base, and that base waited for the routine batch. In 3 runs of 9 no id was clear for that long. The base is now due at once.
+- A machine could answer with 200 before the bucket had what it signed during the outage. If it was lost just then, the list needed `list resume`. It now hands those releases over first.
+
 ## Pacing
 
 An urgent change is signed at once unless the last urgent release is under a second old. The machine that took a change signs it, and another does so three seconds later, so there is no leader to elect.

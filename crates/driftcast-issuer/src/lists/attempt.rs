@@ -94,12 +94,6 @@ pub(super) fn ids_in(file: Bytes, is_base: bool) -> BTreeSet<Id> {
     Editor::open(files).iter().flat_map(Editor::ids).collect()
 }
 
-/// Whether the base is as new as the urgent part needs.
-fn is_complete(Files { base, urgent }: &Files) -> bool {
-    let [base, urgent] = [base, urgent].map(|file| ListFile::open(file.clone().into()).ok());
-    base.zip(urgent).is_none_or(|(base, urgent)| urgent.completes(&base))
-}
-
 /// 0 if the base cannot be read.
 fn mark_of(base: Option<&Bytes>) -> u64 {
     base.and_then(|base| ListFile::open(base.clone().into()).ok()).map_or(0, |base| base.mark())
@@ -108,7 +102,7 @@ fn mark_of(base: Option<&Bytes>) -> u64 {
 impl Attempt<'_> {
     pub fn sign_urgent_part(&mut self) -> Result<Then> {
         let (Self { list, work, .. }, part) = (&*self, &self.standing.urgent);
-        if self.is_idle(part) {
+        if self.is_idle(part) && !list.is_displaced(&self.standing) {
             return Ok(Then::Done);
         }
         let (mut added, mut removed) = (list.those_that_are(true, work.additions.later.iter()), self.removed());
@@ -190,7 +184,7 @@ impl Attempt<'_> {
         });
         self.join_rivals(&mut editor)?;
         // It would also pass for the other sides of a conflict.
-        let claims_more = !is_complete(editor.files()) || standing::logged_heads(ledger, base.class).len() > 1;
+        let claims_more = !editor.is_complete() || standing::logged_heads(ledger, base.class).len() > 1;
         if let Some(doubt) = doubt.filter(|_| claims_more && self.may_lack_changes()) {
             return Err(ListRefusal::Unmendable(doubt).of(&list.name));
         }
@@ -273,9 +267,14 @@ impl Attempt<'_> {
             Err(files) => self.mended(files, || list::create([], 0).base, self.now_s + 1),
         };
         let may_displace = self.doubt == Some(Doubt::Restored) && self.standing.may_displace_additions(self.machine);
-        if may_displace && is_complete(editor.files()) {
+        if may_displace && editor.is_complete() {
             let Files { base, urgent } = editor.files().clone();
             editor = self.stand_in(Some(base), ids_in(urgent, false), false);
+        }
+        let theirs = self.list.overheard_ids(&self.standing);
+        if !theirs.is_empty() {
+            let own = ids_in(editor.files().urgent.clone(), false);
+            editor.urgent(&Vec::from_iter(theirs.difference(&own).cloned()), &[]);
         }
         self.join_rivals(&mut editor).map(|()| editor)
     }
@@ -323,7 +322,7 @@ impl Attempt<'_> {
                 Some(file) => theirs.extend(ids_in(file, false)),
                 None => {
                     *editor =
-                        self.stand_in(Some(own.base.clone()), ids_in(own.urgent.clone(), false), is_complete(&own))
+                        self.stand_in(Some(own.base.clone()), ids_in(own.urgent.clone(), false), editor.is_complete())
                 }
             }
         }
@@ -338,7 +337,8 @@ impl Attempt<'_> {
     fn finish_urgent_part(&mut self, kind: Kind, editor: Editor, coverage: Option<Coverage>) -> Result<Then> {
         let (part, file) = (&self.standing.urgent, editor.files().urgent.clone());
         let hash = self.hash(part, &file);
-        if Some(hash) == part.sha256() && !(part.is_unsettled && self.doubt.is_none()) {
+        let is_owed = (part.is_unsettled && self.doubt.is_none()) || self.list.is_displaced(&self.standing);
+        if Some(hash) == part.sha256() && !is_owed {
             return self.cover(part, coverage.as_ref(), &hash).map(|()| Then::Done);
         }
         let hash = self.publish(kind, file, coverage)?;

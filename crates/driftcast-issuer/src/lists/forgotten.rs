@@ -2,7 +2,6 @@
 //!
 //! It only ever adds. A forgotten removal must be made again, and a thief who signs during a restore can clear nothing.
 
-use driftcast_format::parcel::Parcel;
 use driftcast_format::payload::PayloadSpec;
 use driftcast_format::secret::Secrets;
 use driftcast_format::{Bytes, Timestamp, sha256};
@@ -17,12 +16,14 @@ use crate::{IssuerError, Result, build};
 /// What the log calls the source of such ids. No service's name has a colon.
 const SERVICE: &str = "restore:fleet";
 
-struct Relayed<'a>(&'a Parcel, Secrets);
+/// Gives a payload if the issuer's relay has it.
+pub type Payloads<'a> = &'a (dyn Fn(&PayloadSpec) -> Option<Bytes> + Sync);
+
+pub(super) struct Relayed<'a>(pub Payloads<'a>, pub Secrets);
 
 impl build::Shelf for Relayed<'_> {
     fn payload(&self, spec: &PayloadSpec) -> Option<Bytes> {
-        let mut payloads = self.0.payloads.iter().map(|payload| &payload.bytes);
-        payloads.find(|bytes| bytes.len() as u64 == spec.len && spec.matches(&sha256(bytes))).cloned()
+        self.0(spec).filter(|bytes| bytes.len() as u64 == spec.len && spec.matches(&sha256(bytes)))
     }
 
     fn bundle(&self, _: &[u8; 32]) -> Option<Bytes> {
@@ -46,8 +47,8 @@ impl List {
         Ok([&self.name, &self.urgent_part].into_iter().any(|part| standing.forgotten(part).next().is_some()))
     }
 
-    /// Adds the ids of each forgotten release whose payloads are in `relayed`, and returns how many the list lacked.
-    pub fn recall(&self, relayed: &Parcel, now: Timestamp) -> Result<usize> {
+    /// Adds the ids of each forgotten release whose payloads `relayed` gives, and returns how many the list lacked.
+    pub fn recall(&self, relayed: Payloads<'_>, now: Timestamp) -> Result<usize> {
         let (ledger, mut count) = (self.fresh_ledger(&self.machine)?, 0);
         self.download()?;
         let standing = self.standing(&ledger);

@@ -31,6 +31,8 @@ pub struct Backlog {
     pub changes: usize,
     /// Why some of them cannot be signed now.
     pub doubt: Option<Doubt>,
+    /// Whether a bucket's other machines confirm nothing while this one is cut off.
+    pub is_awaited: bool,
     pub(super) queues: [Option<Queue>; 3],
     /// Whether it needs a release although no change waits.
     pub(super) is_unsettled: bool,

@@ -6,13 +6,14 @@
 
 use std::sync::{Arc, Mutex};
 
-use driftcast_format::Bytes;
+use driftcast_format::{Bytes, Version};
 use driftcast_patch::list::{Editor, Files};
 use driftcast_store::locked;
 
 use super::attempt::{Attempt, Then, Work};
 use super::batch::Batch;
 use super::book::{Beyond, Tallies};
+use super::overheard::Overheard;
 use super::standing::{self, Part, Standing};
 use super::{Backlog, Clock, Doubt, List, ListRefusal, Pace, Round, Seen};
 use crate::error::OUTRUN;
@@ -32,6 +33,7 @@ pub(super) type Hash = [u8; 32];
 pub(super) struct Shared {
     /// The files that were last read or signed, with the hashes of the base and the urgent part.
     pub editor: Mutex<Option<([Hash; 2], Editor)>>,
+    pub overheard: Mutex<Overheard>,
     /// Held while the urgent part is signed, so that this process does not race with itself.
     urgent_turn: Mutex<()>,
 }
@@ -124,6 +126,9 @@ impl List {
             // After a restore of the directory, only the spare knows of the last release, and nobody can be sent that.
             part.is_unsettled |= status::lacks_payloads(&self.machine, ledger, part.class).unwrap_or(false);
         }
+        let hashes = standing.base.sha256().zip(standing.urgent.sha256()).map(<[Hash; 2]>::from);
+        let is_wanted = |(read, editor): &(_, Editor)| Some(*read) == hashes && !editor.is_complete();
+        standing.base.is_unsettled |= locked(&self.signing.editor).as_ref().is_some_and(is_wanted);
         standing
     }
 
@@ -165,7 +170,15 @@ impl List {
         let queues = Backlog::queues(work.all().filter(|it| it.is_addition() || doubt.is_none()), self.machine_id);
         let changes = work.all().map(|batch| batch.count).sum();
         let issued = part.issued().max(if is_cut_off { &standing.urgent } else { part }.issued());
-        Ok(Backlog { changes, doubt, queues, is_unsettled: is_unsettled && !is_cut_off, issued })
+        let is_unsettled = (is_unsettled && !is_cut_off) || (round == Round::Urgent && self.is_displaced(&standing));
+        Ok(Backlog {
+            changes,
+            doubt,
+            is_awaited: ledger.state.roll.has(self.machine.id()),
+            queues,
+            is_unsettled,
+            issued,
+        })
     }
 
     /// Whether the round has signed its share of the additions that `seen` includes, or else of the removals.
@@ -175,6 +188,12 @@ impl List {
         let waiting = if additions { work.additions } else { work.removals };
         let is_in_force = [&self.name, &self.urgent_part].iter().all(|part| ledger.in_force(part).is_some());
         Ok(is_in_force && !waiting.all().any(|batch| seen.includes(batch.head.stream, batch.head.stamp)))
+    }
+
+    /// The version of the round's last release, which `fleet wait` takes.
+    pub fn version(&self, round: Round) -> Result<Option<Version>> {
+        let class = if round == Round::Urgent { &self.urgent_part } else { &self.name };
+        Ok(self.ledger()?.own(class).map(|(_, own)| own.version))
     }
 
     /// Reads the newest signed files, so that the next urgent change does not wait for that.

@@ -99,6 +99,11 @@ impl Editor {
         self.base.mark()
     }
 
+    /// Whether the base is as new as the urgent file needs. Until it is, no device calls an id clear.
+    pub fn is_complete(&self) -> bool {
+        self.urgent.completes(&self.base)
+    }
+
     /// Whether a device that has both files finds `id` listed.
     pub fn contains(&self, id: &Id) -> bool {
         pair::look_up(id, Some(&self.base), Some(&self.urgent)) == Finding::Listed
@@ -111,7 +116,7 @@ impl Editor {
 
     /// Whether [`Self::routine`] has work to do even with no changes, because the base lacks urgent ones.
     pub fn has_unmerged(&self) -> bool {
-        !self.urgent.completes(&self.base) || self.urgent.changes.entries().any(|it| self.is_unmerged(&it))
+        !self.is_complete() || self.urgent.changes.entries().any(|it| self.is_unmerged(&it))
     }
 
     fn is_unmerged(&self, (key, entry): &(Key, Entry)) -> bool {
@@ -194,7 +199,7 @@ impl Editor {
         }
         // Only a later base ends an urgent removal.
         let returns = unmerged.iter().any(|(key, _)| wanted.contains(key));
-        if batch.added.len() + batch.removed.len() > 0 || returns || !self.urgent.completes(&self.base) {
+        if batch.added.len() + batch.removed.len() > 0 || returns || !self.is_complete() {
             let least = self.base.mark().max(self.urgent.mark()).saturating_add(1).max(self.urgent.header.needs);
             batch.rise = least.max(now_s.unwrap_or(0)) - self.base.mark();
             append(&mut self.files.base, &mut self.base, batch);

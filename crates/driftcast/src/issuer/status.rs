@@ -194,7 +194,7 @@ pub(super) fn alarms(status: &Status) -> Vec<String> {
     });
     let classes = status.classes.iter().filter_map(|report| match (&report.class, &report.conflict) {
         (_, conflict) if report.is_list => (conflict.is_some() || report.lapsed || is_lost(status, report))
-            .then(|| format!("devices may lack some changes of {}; {LIST_REMEDY}", report.class)),
+            .then(|| format!("devices may lack some changes of {}; {LIST_REMEDY}", report.class.shown())),
         (class, Some(conflict)) => Some(describe_conflict(class, conflict)),
         (class, None) if report.lapsed => {
             Some(format!("new devices cannot get {class}, since its keys were replaced. {} it again", remedy(report).0))
@@ -374,7 +374,7 @@ fn describe_class(report: &ClassReport) -> String {
     };
     let staged = report.rollout.as_ref().map(|staged| rollout::describe_standing(staged, report.retires));
     let secret = if report.is_secret { " (secret)" } else { "" };
-    format!("{}{secret} version {}: {standing}{}", report.class, report.version, staged.unwrap_or_default())
+    format!("{}{secret} version {}: {standing}{}", report.class.shown(), report.version, staged.unwrap_or_default())
 }
 
 pub(super) fn describe_root(root: &RootBody) -> String {

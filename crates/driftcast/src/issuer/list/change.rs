@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
-use driftcast_core::ClassName;
+use driftcast_core::{ClassName, Version};
 use driftcast_issuer::IssuerError;
 use driftcast_issuer::lists::{Change, Id, List, ListRefusal, Order, Pace, Round, Seen};
 
@@ -145,6 +145,8 @@ struct ChangeArgs {
 struct Opened {
     list: List,
     outage: Option<String>,
+    /// That of a release which has the change, once there is one.
+    version: Option<Version>,
 }
 
 impl ChangeArgs {
@@ -172,7 +174,7 @@ impl ChangeArgs {
             true => "--without-store was given".to_owned(),
             false => match issuer.list(&self.class).and_then(|list| list.download().map(|()| list)) {
                 Err(error) if is_outage(&error) => error.to_string(),
-                list => return Ok(Opened { list: list?, outage: None }),
+                list => return Ok(Opened { list: list?, outage: None, version: None }),
             },
         };
         let list = issuer.known_list(&self.class).map_err(|error| match error {
@@ -181,7 +183,7 @@ impl ChangeArgs {
             }
             other => other.into(),
         })?;
-        Ok(Opened { list, outage: Some(outage) })
+        Ok(Opened { list, outage: Some(outage), version: None })
     }
 
     fn make(&self, mut opened: Opened, change: &Change) -> Result<ExitCode> {
@@ -199,6 +201,7 @@ impl ChangeArgs {
         let text = match (self.json, &order.removes) {
             (true, _) => serde_json::to_string(&Receipt {
                 only_here: is_only_here,
+                version: opened.version.map(|version| version.0),
                 still_listed: kept.iter().copied().cloned().collect(),
                 ..Receipt::new(&self.class, &seen, order.pace)
             })?,
@@ -230,14 +233,15 @@ impl Opened {
         let (began, is_addition) = (Instant::now(), order.removes.is_none());
         let (round, mut lead) = match order.pace {
             Pace::Routine => {
-                return self.outlook(change, "`issuer run` signs it with the next batch, or `issuer export`");
+                let usual = "`issuer run` signs it with the next batch, or `issuer export`";
+                return Ok(self.holdup(change)?.unwrap_or(usual.into()));
             }
             Pace::Urgent => (Round::Urgent, self.list.try_lead()?),
             Pace::Bulk => (Round::Routine, self.list.try_lead()?),
         };
         while lead.is_none() && began.elapsed() < SIGNER_PATIENCE {
             if self.list.has_signed(round, seen, is_addition)? {
-                return Ok(format!("signed as {}", order.pace));
+                return self.signed(round, order.pace);
             }
             thread::sleep(LOOK_PERIOD);
             lead = self.list.try_lead()?;
@@ -251,16 +255,22 @@ impl Opened {
         if self.outage.is_some() {
             self.list.sign_alone(round, &now)?;
         }
-        self.outlook(change, &format!("signed as {}", order.pace))
+        self.holdup(change)?.map_or_else(|| self.signed(round, order.pace), Ok)
     }
 
-    /// `usual`, unless a doubt holds the change back.
-    fn outlook(&self, change: &Change, usual: &str) -> Result<String> {
+    fn signed(&mut self, round: Round, pace: Pace) -> Result<String> {
+        // While the bucket is out, either part may have got an addition that is not urgent.
+        self.version = self.list.version(round)?.filter(|_| round == Round::Urgent || self.outage.is_none());
+        Ok(format!("signed as {pace}{}", self.version.map(|it| format!(", in version {it}")).unwrap_or_default()))
+    }
+
+    /// Says so if a doubt holds the change back.
+    fn holdup(&self, change: &Change) -> Result<Option<String>> {
         if self.outage.is_none() {
             super::lasting_doubt(&self.list)?;
         }
         let doubt = self.list.backlog(Round::Routine, self.outage.is_some())?.holds_back(change);
-        Ok(doubt.map_or(usual.into(), |doubt| format!("it waits, since {doubt}")))
+        Ok(doubt.map(|doubt| format!("it waits, since {doubt}")))
     }
 }
 

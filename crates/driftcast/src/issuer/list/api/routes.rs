@@ -38,12 +38,24 @@ pub(in crate::issuer::list) struct Receipt {
     pub still_listed: Vec<Id>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub warning: Option<String>,
+    /// Only a command waits for the release.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub version: Option<u64>,
 }
 
 impl Receipt {
     pub fn new(list: &ClassName, seen: &Seen, pace: Pace) -> Self {
         let (list, state) = (list.clone(), seen.to_tag(list));
-        Self { list, state, pace, over_quota: false, only_here: false, still_listed: Vec::new(), warning: None }
+        Self {
+            list,
+            state,
+            pace,
+            over_quota: false,
+            only_here: false,
+            still_listed: Vec::new(),
+            warning: None,
+            version: None,
+        }
     }
 }
 
