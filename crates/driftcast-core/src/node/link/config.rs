@@ -128,11 +128,9 @@ pub(super) struct Need {
 /// What a frame is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Traffic {
-    /// A try to reach a silent peer, or one that has often been made in vain. These have a share of their own.
+    /// A try to reach a silent peer, or one that has often been made in vain, with the rest of its handshake. These have a
+    /// share of their own.
     Probe,
-    /// The rest of a try whose probe has been paid for, such as an echo. It takes their share even into debt, since the
-    /// probe would otherwise have been in vain.
-    Sequel,
     /// Anything else.
     Ordinary,
     /// A root, a release with an urgent version, that release's symbols, or a report that leads to them.
@@ -180,7 +178,9 @@ impl Allowance {
     pub(super) fn for_need(self, need: Need) -> Self {
         let own = self.for_version(need.urgent);
         let kept_bytes = if self.can_finish(need) { 0 } else { self.kept_bytes };
-        Self { urgent_bytes: own.urgent_bytes.min(self.urgent_bytes.saturating_sub(kept_bytes)), ..own }
+        let unkept_bytes = self.urgent_bytes.saturating_sub(kept_bytes);
+        let ordinary_bytes = if kept_bytes == 0 { own.ordinary_bytes } else { own.ordinary_bytes.min(unkept_bytes) };
+        Self { urgent_bytes: own.urgent_bytes.min(unkept_bytes), ordinary_bytes, ..own }
     }
 
     /// What a longer payload may spend before a `shorter` is finished. That is left twice its bytes, since some are
@@ -202,7 +202,7 @@ impl Allowance {
     /// What this kind of traffic may have.
     pub fn bytes(&self, traffic: Traffic) -> u64 {
         match traffic {
-            Traffic::Probe | Traffic::Sequel | Traffic::Ordinary => self.ordinary_bytes,
+            Traffic::Probe | Traffic::Ordinary => self.ordinary_bytes,
             Traffic::Urgent => self.urgent_bytes.max(self.ordinary_bytes),
         }
     }

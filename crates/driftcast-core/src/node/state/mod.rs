@@ -176,10 +176,6 @@ impl State {
         state
     }
 
-    pub fn wanted(&self) -> &[Wanted] {
-        &self.wanted
-    }
-
     pub fn for_links(&mut self) -> (View<'_>, Effects<'_>) {
         let fountain = self.spring.on_air.as_ref();
         let view = View {

@@ -9,6 +9,7 @@ mod flow;
 mod flow_tests;
 mod frame_size;
 mod guests;
+mod handshake;
 mod keepalive;
 mod lookups;
 mod named;
@@ -269,7 +270,7 @@ impl Udp {
             }
         };
         let poll = Control::Poll { id: 0, padded_to: 0 }.to_frame();
-        from.map(|from| from.send(wiring, (to, None), &poll, Traffic::Sequel));
+        from.map(|from| from.send(wiring, (to, None), &poll, Traffic::Probe));
     }
 
     /// The place of the name that has this address, if it is looking for one that answers.

@@ -90,7 +90,7 @@ impl Named {
         let (text, now) = (&self.name.text, wiring.now.uptime);
         if let Some(peer) = self.peer(table) {
             let has_waited = peer.answers.awaited_since().is_some_and(|since| now.since(since) > PROBLEM_US);
-            let what = match peer.answers.is_only_challenged() {
+            let what = match peer.answers.handshake.is_echoing() {
                 true => {
                     "does not answer, except with challenges: it may see each frame come from another port, or run a Driftcast before 0.2.0"
                 }

@@ -1,17 +1,18 @@
 //! One UDP peer: its address, the route to it, its flow and its core link.
 
-use std::io::{self, ErrorKind};
+mod polling;
+
+use std::io;
 use std::net::SocketAddr;
 
-use driftcast_core::node::{Allowance, LinkConfig, LinkId, LinkKind, Path, Quiet, Traffic};
+use driftcast_core::node::{LinkConfig, LinkId, LinkKind, Path, Quiet, Traffic};
 use driftcast_core::{Uptime, wire};
 
-use super::answers::{Answers, PROBE_GAP_US, SILENT_US};
+use super::answers::{Answers, SILENT_US};
 use super::flow::Flow;
 use super::keepalive::Keepalive;
 pub use super::past::{Past, Role};
 use super::port::Port;
-use crate::link::budget::ASK_GAP_US;
 use crate::link::cohorts::Cohort;
 use crate::link::control::{self, Control, Terms};
 use crate::link::cookie::Cookie;
@@ -53,8 +54,6 @@ pub struct Peer {
     last_received: Traffic,
     /// Whether an urgent frame has been sent since its last poll. It may have to ask for more.
     is_owed_report: bool,
-    /// What pays for the echo of its next challenge. Each frame that may have drawn one earns one echo.
-    echo_payer: Traffic,
     /// When it was last sent a poll that the budget paid for, and when to ask again for one that it could not.
     paid_poll_at: Uptime,
     ask_at: Uptime,
@@ -87,7 +86,6 @@ impl Peer {
             last_sent: Traffic::Ordinary,
             last_received: Traffic::Ordinary,
             is_owed_report: false,
-            echo_payer: Traffic::Probe,
             paid_poll_at: Uptime(0),
             ask_at: Uptime(0),
             alarm: None,
@@ -140,7 +138,6 @@ impl Peer {
         }
         frames.iter().for_each(|frame| self.keepalive.teller.note_frame(frame, || wiring.node().gaps()));
         self.last_sent = traffic;
-        self.earn_echo(traffic);
         self.is_owed_report |= traffic == Traffic::Urgent;
         self.flow.iter_mut().filter(|_| self.is_muted).for_each(Flow::count_pass);
         let is_ask = frames.first().is_some_and(|frame| wire::draw::Draw::starts(frame));
@@ -403,48 +400,34 @@ impl Peer {
 
     /// A guest's challenge is not echoed: it has left, and would take this end in as its own guest.
     fn echo(&mut self, wiring: &mut Wiring, port: &mut Port, cookie: Cookie) {
-        let (now, is_first) = (wiring.now.uptime, !self.answers.is_only_challenged());
+        let (now, is_first) = (wiring.now.uptime, !self.answers.handshake.is_echoing());
         if self.role != Role::Configured || !self.answers.note_challenge(now) {
             wiring.counts().dropped_frames += 1;
             return;
         }
+        let is_usual_try = |wiring: &Wiring| is_first && wiring.allowance().upkeep_bytes != Some(0);
+        let payer = |wiring: &Wiring| if is_usual_try(wiring) { Traffic::Ordinary } else { Traffic::Probe };
         // The peer has forgotten this end's terms.
         (self.keepalive, self.reminder) = Default::default();
-        let earned = std::mem::replace(&mut self.echo_payer, Traffic::Probe);
-        let payer = |left: Allowance| match earned {
-            Traffic::Urgent if !is_first && left.urgent_bytes > 0 => Traffic::Urgent,
-            _ if is_first && left.upkeep_bytes != Some(0) => Traffic::Ordinary,
-            _ if is_first => Traffic::Sequel,
-            Traffic::Sequel => Traffic::Sequel,
-            _ => Traffic::Probe,
-        };
         // Only a report tells the peer of other limits, or that this end holds back. A new link's greeting is one.
         let limits = (self.largest_frame(wiring), wiring.spec().rate_bps);
         let is_usual = limits == (control::USUAL_MTU, control::USUAL_RATE_BPS) && !wiring.is_holding_back();
         let Some(echo) = self.seal.echo(cookie, is_usual || self.link.is_none()) else { return };
         // A frame that cannot be sent counts as lost.
-        let _ = self.put(wiring, port, &echo.to_frame(), payer(wiring.allowance()));
+        let _ = self.put(wiring, port, &echo.to_frame(), payer(wiring));
         if let Some(picks) = Picks::of_node(wiring.node()).to_frame().filter(|_| self.link.is_none()) {
             let _ = self.put(wiring, port, &picks, Traffic::Ordinary);
         }
         if let Some(poll) = self.flow.as_mut().map(|flow| flow.poll(now)) {
-            self.send_poll(wiring, port, poll, payer(wiring.allowance()));
+            self.send_poll(wiring, port, poll, payer(wiring));
         }
         // The node's greeting goes with the echo, which saves a round trip.
         if self.link.is_none() {
             let link = self.open(wiring);
-            wiring.measure(link, Path { round_trip_us: self.answers.challenge_round_trip_us(), ..Path::default() });
+            wiring.measure(link, Path { round_trip_us: self.answers.handshake.round_trip_us(), ..Path::default() });
         }
         self.mute(wiring, self.is_muted && !is_first);
         self.quieten(wiring);
-    }
-
-    fn earn_echo(&mut self, paid: Traffic) {
-        match paid {
-            Traffic::Probe => self.echo_payer = Traffic::Sequel,
-            Traffic::Urgent if self.echo_payer == Traffic::Probe => self.echo_payer = Traffic::Urgent,
-            _ => {}
-        }
     }
 
     fn mute(&mut self, wiring: &mut Wiring, is_muted: bool) {
@@ -458,14 +441,6 @@ impl Peer {
         let quiet =
             if self.is_muted { Quiet { heartbeats: true, ..Quiet::default() } } else { self.keepalive.quiet(wiring) };
         self.link.inspect(|&link| wiring.quieten(link, quiet));
-    }
-
-    /// Polls a peer again at once, after this host has slept. An answer that waited meanwhile measures only the sleep.
-    pub fn resume(&mut self, wiring: &mut Wiring, port: &mut Port, slept_us: u64) {
-        self.answers.skip_sleep(wiring.now.uptime, slept_us);
-        if self.flow.as_mut().is_some_and(Flow::forget_polls) {
-            self.poll(wiring, port);
-        }
     }
 
     pub fn has_lapsed(&self, now: Uptime) -> bool {
@@ -482,92 +457,13 @@ impl Peer {
 
     /// Whether it has let this end in, and has not fallen silent since.
     pub fn is_answering(&self, now: Uptime) -> bool {
-        let has_answered = self.link.is_some() && !self.answers.is_only_challenged();
+        let has_answered = self.link.is_some() && !self.answers.handshake.is_echoing();
         has_answered && self.flow.is_some() && !self.is_silent(now)
-    }
-
-    /// When it must be polled, nudged or forgotten.
-    pub fn wake_at(&self, wiring: &Wiring) -> Option<Uptime> {
-        self.poll_at(wiring).into_iter().chain(self.keepalive.nudge_at).chain(self.lapses_at()).min()
-    }
-
-    pub fn is_poll_due(&self, wiring: &Wiring) -> bool {
-        self.poll_at(wiring).is_some_and(|at| at <= wiring.now.uptime)
     }
 
     /// Whether it has been heard within a lease.
     pub fn was_heard_lately(&self, now: Uptime) -> bool {
         self.link.is_some() && now.since(self.heard_at) < self.keepalive.lease_us()
-    }
-
-    /// Whether a poll that is due may go. A silent peer that the operator named waits for its turn at the budget.
-    pub fn ask_to_poll(&mut self, wiring: &mut Wiring) -> bool {
-        let may = self.role != Role::Configured || !self.is_muted || wiring.ask_to_probe(self.paid_poll_at);
-        self.ask_at = if may { Uptime(0) } else { wiring.now.uptime + ASK_GAP_US };
-        may
-    }
-
-    /// Polls it now, whether or not that is due.
-    pub fn poll(&mut self, wiring: &mut Wiring, port: &mut Port) {
-        let now = wiring.now.uptime;
-        let unstalled = if self.is_doubted(now) { Traffic::Probe } else { Traffic::Ordinary };
-        self.mute(wiring, self.is_silent(now));
-        let Some(flow) = &mut self.flow else { return };
-        // Urgent frames that wait for a stalled window bring polls of their own, so the reserve pays for only one more.
-        let is_urgent = std::mem::replace(&mut self.last_sent, Traffic::Ordinary) == Traffic::Urgent;
-        let traffic = if is_urgent && flow.ready_at().is_none() { Traffic::Urgent } else { unstalled };
-        let poll = if flow.unanswered_since().is_some() { flow.time_out(now) } else { flow.poll(now) };
-        self.answers.note_probe(now);
-        self.send_poll(wiring, port, poll, traffic);
-    }
-
-    /// Sends the nudge, if that is due. It is a report that answers no poll, which the peer ignores.
-    pub fn nudge(&mut self, wiring: &mut Wiring, port: &mut Port) {
-        if self.keepalive.nudge_at.take_if(|at| *at <= wiring.now.uptime).is_some() {
-            let frame = self.seal.sealed(&Control::Report { id: 0, received_bytes: 0 }.to_frame());
-            let _ = port.send(wiring, self.target(), &frame, Traffic::Ordinary);
-        }
-    }
-
-    /// A configured peer is sent it as a keepalive.
-    fn send_poll(&mut self, wiring: &mut Wiring, port: &mut Port, mut poll: Control, traffic: Traffic) {
-        let (mut frame, is_probe) = (Vec::new(), traffic != Traffic::Ordinary);
-        if self.role == Role::Configured {
-            self.sent_keepalives = self.sent_keepalives.wrapping_add(1);
-            if let Some((flow, id)) = self.flow.as_mut().zip(self.seal.keepalive_id(self.sent_keepalives)) {
-                poll = flow.rename_poll(id);
-            }
-            poll = poll.with_terms(self.keepalive.send(wiring, self.overhead_bytes(), is_probe));
-            self.keepalive.tell_gaps(wiring, is_probe, &mut frame);
-        }
-        self.answers.note_poll(wiring.now.uptime);
-        poll.write(&mut frame);
-        if self.put(wiring, port, &frame, traffic).err().is_none_or(|it| it.kind() != ErrorKind::QuotaExceeded) {
-            self.paid_poll_at = wiring.now.uptime;
-            self.earn_echo(traffic);
-        }
-    }
-
-    fn poll_at(&self, wiring: &Wiring) -> Option<Uptime> {
-        let flow = self.flow.as_ref()?;
-        let timeout_at = flow.timeout_at(PROBE_GAP_US.1);
-        let retry_at = |since| {
-            let probe_bytes = control::FRAME_BYTES + self.overhead_bytes();
-            let least_us = if self.is_muted { wiring.probe_gap_us(probe_bytes) } else { 0 };
-            self.answers.retry_at(since, flow.timeout_us(), least_us)
-        };
-        match (self.role, flow.unanswered_since()) {
-            (_, Some(since)) if self.is_muted => Some(retry_at(since).max(self.ask_at)),
-            // It may hear, and pay for, the polls that it cannot afford to answer. So their pause soon doubles.
-            (Role::Guest { .. }, Some(since)) if self.keepalive.is_metered() => {
-                timeout_at.map(|at| at + at.since(since + 2 * flow.timeout_us()))
-            }
-            (Role::Guest { .. }, _) => timeout_at,
-            (Role::Configured, Some(since)) => timeout_at.or_else(|| Some(retry_at(since))),
-            (Role::Configured, None) => {
-                timeout_at.or_else(|| Some(self.keepalive.due_at(wiring, self.overhead_bytes())))
-            }
-        }
     }
 
     fn lapses_at(&self) -> Option<Uptime> {
