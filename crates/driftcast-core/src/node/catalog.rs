@@ -12,6 +12,7 @@ pub use super::class::Class;
 use super::clock::Clock;
 use super::dates::Dates;
 use super::delegates::Delegates;
+use super::nonces::Nonces;
 use crate::statement::{Head, Heartbeat, Release, ReleaseLead, Statement, StatementError, Trust};
 use crate::storage::Floor;
 use crate::wire::Awaited;
@@ -31,6 +32,8 @@ pub struct Catalog {
     /// The last heartbeat that is known to have been signed after the node started. A device without its floor relies
     /// on it.
     fresh_heartbeat: Option<Heartbeat>,
+    /// What proves that of a heartbeat when the clock cannot.
+    pub nonces: Nonces,
     /// Statements that an operator has called newer than all that the device ever had. Their heartbeats count as fresh.
     pub believed: Vec<Statement>,
     /// When the heartbeat came, and each earlier one that a class's confirmation is from.
@@ -73,6 +76,7 @@ impl Catalog {
             trust,
             heartbeat: None,
             fresh_heartbeat: None,
+            nonces: Nonces::default(),
             believed: Vec::new(),
             heartbeat_dates: Dates::default(),
             delegates: Delegates::default(),
@@ -167,6 +171,7 @@ impl Catalog {
             (class.vouched, class.confirmed) = (None, None);
         }
         (self.heartbeat, self.fresh_heartbeat, self.unreadable, self.twin_root) = (None, None, None, None);
+        self.nonces.fresh = None;
         self.refresh();
     }
 
@@ -385,6 +390,8 @@ impl Catalog {
         let believed = self.heartbeat.as_ref().filter(|heartbeat| self.believed.contains(heartbeat.statement()));
         let fresh_heartbeat = self.fresh_heartbeat.as_ref().or(believed);
         self.first_fresh = still_fresh.or(fresh_heartbeat.map(|heartbeat| heartbeat.time));
+        // A nonce shows when a heartbeat was signed, and not that its date is right.
+        let fresh_heartbeat = fresh_heartbeat.or(self.nonces.fresh.as_ref());
         for (id, class) in &mut self.classes {
             let others = class.in_between.others().filter(|release| class.takes && class.is_eligible(release));
             let fresh: Vec<_> =
@@ -430,6 +437,11 @@ impl Catalog {
     /// Whether a class may be waiting for a fresh heartbeat before its first activation.
     pub fn awaits_vouching(&self) -> bool {
         !self.enrolled && self.classes.values().any(|class| !class.has_sure_floor() && class.targets().next().is_some())
+    }
+
+    /// Whether it waits, and no heartbeat of the issuer's has been fresh yet.
+    pub fn lacks_fresh_heartbeat(&self) -> bool {
+        self.fresh_heartbeat.is_none() && self.nonces.fresh.is_none() && self.awaits_vouching()
     }
 
     /// Whether `release` is sure not to be older than anything that the device ever had. That needs the floor, or a

@@ -16,6 +16,10 @@ use crate::{ClassId, ClassName, MAX_CLASSES, Timestamp, Version, encoding};
 const SHARED: u32 = 2;
 const URGENT: u32 = 4;
 const OWN: u32 = 6;
+const NONCE: u32 = 8;
+
+/// Bytes that devices have asked a heartbeat to sign, so that they can tell it from a replay.
+pub type Nonce = [u8; 20];
 
 /// What a heartbeat says.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -179,22 +183,14 @@ impl Unstamped {
         key: &dyn SecretKey,
         mtu: usize,
     ) -> Result<Self, StatementError> {
-        Self::issuers_heartbeat(body, false, trust, key, mtu)
+        Self::issuers_heartbeat(body, false, None, trust, key, mtu)
     }
 
-    /// As [`Self::heartbeat`], for an issuer whose state is in a [shared](Heartbeat::is_shared) store.
-    pub fn shared_heartbeat(
-        body: &HeartbeatBody,
-        trust: &Trust,
-        key: &dyn SecretKey,
-        mtu: usize,
-    ) -> Result<Self, StatementError> {
-        Self::issuers_heartbeat(body, true, trust, key, mtu)
-    }
-
-    fn issuers_heartbeat(
+    /// As [`Self::heartbeat`], with a [nonce](Heartbeat::nonce), or for a [shared](Heartbeat::is_shared) store.
+    pub fn issuers_heartbeat(
         body: &HeartbeatBody,
         is_shared: bool,
+        nonce: Option<Nonce>,
         trust: &Trust,
         key: &dyn SecretKey,
         mtu: usize,
@@ -202,6 +198,7 @@ impl Unstamped {
         body.validate()?;
         let mut fields = Fields::default();
         fields.put(SHARED, is_shared.then_some(()));
+        fields.put(NONCE, nonce);
         let bytes = body.with_fields(fields);
         let index = (trust.root().heartbeat_key == key.public()).then_some(0);
         Self::sign(Kind::Heartbeat, &bytes, trust.signer(key, index, body.counter)?, mtu)
@@ -223,7 +220,7 @@ impl Unstamped {
 
 /// A heartbeat that the heartbeat key, or a delegate, has signed.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Heartbeat(Arc<(HeartbeatBody, Statement, bool)>);
+pub struct Heartbeat(Arc<(HeartbeatBody, Statement, bool, Option<Nonce>)>);
 
 impl Heartbeat {
     /// Reads a heartbeat, and checks that it is valid.
@@ -241,9 +238,10 @@ impl Heartbeat {
         for (place, own) in fields.take::<Vec<(u8, [u8; 8])>>(OWN)?.unwrap_or_default() {
             body.newest.get_mut(usize::from(place)).ok_or(StatementError::Malformed)?.own = Some(own);
         }
+        let nonce = fields.take(NONCE)?;
         fields.refuse_critical()?;
         body.validate()?;
-        Ok(Self(Arc::new((body, Statement::clone(statement), is_shared))))
+        Ok(Self(Arc::new((body, Statement::clone(statement), is_shared, nonce))))
     }
 
     /// The delegated key that a heartbeat's head names. Signer 0 is the heartbeat key, and the release keys follow it.
@@ -255,6 +253,11 @@ impl Heartbeat {
     /// Whether its signer keeps the issuer's state in a store that other machines may share.
     pub fn is_shared(&self) -> bool {
         self.0.2
+    }
+
+    /// The root of the nonces that had reached its signer.
+    pub fn nonce(&self) -> Option<Nonce> {
+        self.0.3
     }
 
     /// As it was signed, to be stored or passed on.

@@ -44,7 +44,7 @@ pub use envelope::meets;
 pub use envelope::{Assembly, Checked, Head, Kind, Signer, Statement, Unstamped};
 pub use given_up::GivenUp;
 pub use heard::{Doubt, HeardRecord, lacks_urgent};
-pub use heartbeat::{Heartbeat, HeartbeatBody, Listing};
+pub use heartbeat::{Heartbeat, HeartbeatBody, Listing, Nonce};
 pub use key::{PublicKey, SecretKey, sign};
 pub use known_urgent::{KnownUrgent, LANE_PERIOD};
 pub use lineage::{Awareness, BlindSpot, DecisionId, Lineage, Place, Rank, SignerId};

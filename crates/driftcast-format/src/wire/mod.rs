@@ -3,6 +3,7 @@
 pub mod draw;
 pub mod fountain;
 mod hints;
+pub mod nonces;
 pub mod slice;
 
 use serde::Serialize;
@@ -16,7 +17,7 @@ use crate::encoding;
 use crate::framing::{Framed, HEAD, LABEL, NODES, PIECE, SYMBOL, SYMBOLS};
 pub use crate::framing::{LABELS, MAX_PARTS};
 use crate::payload::{Branch, NODE_BYTES, Nodes, PayloadId, Span};
-use crate::statement::Statement;
+use crate::statement::{Nonce, Statement};
 
 /// The kinds of part that have a [body](Framed::Other).
 const ADVERT: u8 = 0x01;
@@ -68,6 +69,10 @@ pub enum Part<'a> {
     Chopped,
     /// What a guest and a gateway say about drawing symbols from a stock.
     Draw(draw::Draw),
+    /// What a wire's peer wants the next heartbeats to sign.
+    Nonce(Nonce),
+    /// The siblings of a [`nonces::NoncePath`].
+    NoncePath(&'a [Nonce]),
     /// Padding, or a part of a later format.
     Skipped,
 }
@@ -112,6 +117,8 @@ impl<'a> Part<'a> {
                     SHARD => Shard::parse(body).map(Self::Shard),
                     slice::SLICE => slice::Slice::parse(body).map(Self::Slice),
                     slice::CHOPPED => Some(Self::Chopped),
+                    nonces::NONCE => encoding::take(&mut body).map(Self::Nonce),
+                    nonces::PATH => nonces::take_path(body),
                     draw::DRAW => Some(draw::take(body)),
                     _ => Some(Self::Skipped),
                 }

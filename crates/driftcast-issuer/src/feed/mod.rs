@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 
 use driftcast_format::parcel::Parcel;
 use driftcast_format::relay::{Config, Event, Knowledge, Relay};
-use driftcast_format::statement::StatementError;
+use driftcast_format::statement::{Nonce, StatementError};
 use driftcast_format::{ClassName, Now, Timestamp, Uptime};
 use driftcast_store::locked;
 
@@ -216,6 +216,11 @@ impl Feed {
     /// A heartbeat, the issuer's or a delegate's, if one is due, or else the description of a fountain. Their stamps take a
     /// while, so a real driver calls this on a thread of its own.
     pub fn heartbeat(&self, now: Now) -> Result<Option<Parcel>> {
+        self.answering_heartbeat(now, || None)
+    }
+
+    /// As [`Self::heartbeat`]. If one is due, it signs the `nonce` that devices have sent to the node.
+    pub fn answering_heartbeat(&self, now: Now, nonce: impl FnOnce() -> Option<Nonce>) -> Result<Option<Parcel>> {
         if !self.take_turn(now) {
             return self.editions.sign(&self.issuer.0);
         }
@@ -235,7 +240,7 @@ impl Feed {
             let _ = secrets::join_rival_keys(&self.issuer.0, time);
         }
         let caller = &mut locked(&self.caller);
-        let heartbeat = match signing::heartbeat(&self.issuer.0, caller, time) {
+        let heartbeat = match signing::answering_heartbeat(&self.issuer.0, caller, time, nonce()) {
             Err(no_key @ IssuerError::NoKey { .. }) => {
                 delegate::heartbeats(&self.issuer.0, caller, time).and_then(|made| made.ok_or(no_key))
             }

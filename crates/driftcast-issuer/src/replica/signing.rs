@@ -1,7 +1,7 @@
 //! Signing with the online keys: releases, winners that must be signed again, and heartbeats.
 
 use driftcast_format::statement::{
-    HeartbeatBody, Lineage, Listing, Release, ReleaseBody, RootBody, Statement, Trust, Unstamped,
+    HeartbeatBody, Lineage, Listing, Nonce, Release, ReleaseBody, RootBody, Statement, Trust, Unstamped,
 };
 use driftcast_format::{ClassName, MAX_CLASSES, Timestamp, Version};
 
@@ -190,6 +190,16 @@ pub(crate) fn renewed_ledger(machine: &Machine) -> Result<Ledger> {
 }
 
 pub(crate) fn heartbeat(machine: &Machine, caller: &mut Caller, now: Timestamp) -> Result<Statement> {
+    answering_heartbeat(machine, caller, now, None)
+}
+
+/// The `nonce` must have been heard before the call, since the heartbeat says what was newest after that.
+pub(crate) fn answering_heartbeat(
+    machine: &Machine,
+    caller: &mut Caller,
+    now: Timestamp,
+    nonce: Option<Nonce>,
+) -> Result<Statement> {
     let mut last = None;
     let (ledger, body, key) = roll_call::vouch(machine, caller, now, |now| {
         machine.note(|state| {
@@ -199,8 +209,9 @@ pub(crate) fn heartbeat(machine: &Machine, caller: &mut Caller, now: Timestamp) 
             Ok((Call::of(machine, state, now), draft))
         })
     })?;
-    let sign = if machine.stores.remote.is_some() { Unstamped::shared_heartbeat } else { Unstamped::heartbeat };
-    stamp(sign(&body, &ledger.trust, &key, machine.mtu)?, ledger.trust.root().stamp_bits)
+    let is_shared = machine.stores.remote.is_some();
+    let signed = Unstamped::issuers_heartbeat(&body, is_shared, nonce, &ledger.trust, &key, machine.mtu)?;
+    stamp(signed, ledger.trust.root().stamp_bits)
 }
 
 /// `last` is the draft of an attempt whose write may have been made.

@@ -97,7 +97,8 @@ impl RunArgs {
         mend(feed.clone())?;
         let (relay, mut watchdog) = (daemon.handle(), Watchdog::start(daemon.handle())?);
         supply("heartbeat", HEARTBEAT_CHECK_PERIOD, &feed, daemon.handle(), move |feed| {
-            let heartbeat = watchdog.watch(|| feed.heartbeat(clock.now()));
+            let nonce = || relay.with_node(|node, now| node.nonce_to_sign(now)).ok().flatten();
+            let heartbeat = watchdog.watch(|| feed.answering_heartbeat(clock.now(), nonce));
             relay.tell_of_silent_machines(feed.silent().into_iter().map(|standby| standby.name).collect());
             // Between two tries nothing fails, and the trouble stands.
             match (feed.is_heartbeat_refused() || feed.is_key_unusable(), &heartbeat) {

@@ -36,6 +36,7 @@ pub enum PeerFrame {
     /// A wire's report.
     Report(PeerReport),
     /// A report without an advert, which a wire with a budget sends after a silence, and what the two ends differ in.
+    /// A nonce needs a link likewise.
     Probe(Traffic),
     /// Anything else, which only the node can judge.
     Other,
@@ -112,6 +113,7 @@ impl Template {
                 Some(Part::Request(request)) => requests.push(request),
                 Some(Part::Head(piece) | Part::Piece(piece)) if self.pieces.contains(piece) => {}
                 Some(Part::Skipped) => {}
+                Some(Part::Nonce(_)) => return PeerFrame::Probe(Traffic::Ordinary),
                 _ => break,
             }
             if frame.is_empty() {
