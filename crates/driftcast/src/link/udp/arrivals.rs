@@ -83,6 +83,7 @@ impl Udp {
         let wire_bytes = frame.len() + datagram::overhead_bytes(address);
         let is_two_way = wiring.spec().direction == Direction::Both;
         let owner = self.owners.get(&address).copied().filter(|_| is_two_way);
+        owner.inspect(|&place| self.named[place].end_due_trials(wiring, &mut self.table));
         if let Some(place) = self.seeker_of(wiring.now.uptime, address).filter(|_| is_two_way)
             && self.table.configured(address).is_none()
         {
@@ -137,7 +138,7 @@ impl Udp {
     /// Challenges a stranger, or gives a link to one that has echoed its cookie. A peer that has lost its word is a stranger
     /// until then, and keeps its link.
     fn admit(&mut self, wiring: &mut Wiring, port: &mut Port, from @ (address, reached_at): Target, frame: &[u8]) {
-        match self.door.judge(&Limits::of(wiring), &self.cookies, address, frame) {
+        match self.door.judge(&Limits::of(wiring), &self.cookies, address, frame, || wiring.heartbeat_age_us()) {
             Verdict::Admit { round_trip_us, word, .. } => {
                 if let Some(id) = self.table.at_address(address, reached_at) {
                     self.table.update(wiring, id, |peer, _| peer.seal.hear_echo(word));
@@ -151,7 +152,7 @@ impl Udp {
                     wiring.count_send_error(&error);
                 }
             }
-            Verdict::Challenge(challenge) => _ = port.send(wiring, from, &challenge.to_frame(), Traffic::Ordinary),
+            Verdict::Answer(answer) => _ = port.send(wiring, from, &answer.to_frame(), Traffic::Ordinary),
             Verdict::Refuse => wiring.counts().dropped_frames += 1,
             Verdict::Ignore => {}
         }

@@ -3,7 +3,7 @@
 //! One address is used at a time, since two would bring the same bytes. While it is doubted, the others are knocked at,
 //! and the first that answers takes over. While it answers and does not deliver, the others are tried beside it. One
 //! takes over only if it does better: when the issuer signs no heartbeats, all are equally stale, and a revocation must
-//! still pass.
+//! still pass. An address may be a load balancer's, so it is also tried from other ports.
 
 use std::io;
 use std::net::SocketAddr;
@@ -31,6 +31,11 @@ const STALE_US: u64 = 160_000_000;
 /// One gateway is fresher than another if it is ahead by a whole heartbeat.
 const FRESHER_US: u64 = 64_000_000;
 
+/// A load balancer may give the same gateway again, so each round asks from this many new ports.
+const INQUIRIES: usize = 3;
+/// A line is full if a trial's first answer is this much later than the quickest that the address in use has given.
+const QUEUED_US: u64 = 500_000;
+
 pub struct Named {
     pub name: Name,
     /// Those of the name's addresses that no other name has taken. `None` if others have them all.
@@ -43,6 +48,8 @@ pub struct Named {
     knocked_at: Uptime,
     search: Search,
     trials: Vec<Trial>,
+    /// The shortest round trip of the address in use.
+    quickest_us: Option<u64>,
     /// Decides the order in which this truck tries the addresses.
     order_seed: u64,
     lookups: Lookups,
@@ -58,7 +65,19 @@ impl Named {
     pub fn new(text: &str) -> Self {
         let (addresses, current, turn, knock_at, knocked_at, search, trials, lookups) = Default::default();
         let (name, order_seed) = (Name::new(text), fastrand::u64(..));
-        Self { name, addresses, current, turn, knock_at, knocked_at, search, trials, order_seed, lookups }
+        Self {
+            name,
+            addresses,
+            current,
+            turn,
+            knock_at,
+            knocked_at,
+            search,
+            trials,
+            quickest_us: None,
+            order_seed,
+            lookups,
+        }
     }
 
     pub fn peer<'a>(&self, table: &'a Table) -> Option<&'a Peer> {
@@ -165,6 +184,7 @@ impl Named {
         let left = self.current.replace(address).and_then(|old| leave(wiring, table, old));
         let past = Past { awaited_since: left.and_then(|peer| peer.answers.awaited_since()), ..Past::default() };
         self.search.note_move();
+        self.quickest_us = None;
         self.trials.retain(|trial| trial.address != address);
         self.trials
             .iter_mut()
@@ -174,13 +194,20 @@ impl Named {
         }
     }
 
-    /// Starts and ends the trials of other addresses, while the one in use does not deliver.
-    pub fn seek_better(&mut self, wiring: &mut Wiring, table: &mut Table, port: &Port) {
+    /// Starts and ends the trials of other addresses, while the one in use does not deliver. Returns that one if it is to
+    /// be asked from a new port.
+    pub fn seek_better(
+        &mut self,
+        wiring: &mut Wiring,
+        table: &mut Table,
+        port: &Port,
+        may_move_port: bool,
+    ) -> Option<SocketAddr> {
         if wiring.spec().direction != Direction::Both {
-            return;
+            return None;
         }
         let (now, allowance) = (wiring.now.uptime, wiring.allowance());
-        self.end_trials(wiring, table, |trial| now >= trial.ends_at);
+        self.end_due_trials(wiring, table);
         // A spent budget is sent no routine release, and a heartbeat does not say which are urgent.
         let releases = if wiring.is_holding_back() { 0 } else { wiring.node().lacked_releases() };
         let ([urgent_bytes, routine_bytes], peer) = (wiring.node_mut().lacked_bytes(allowance), self.peer(table));
@@ -191,12 +218,39 @@ impl Named {
             lacked: [releases, urgent_bytes, routine_bytes],
             rate_bps: Some(wiring.spec().rate_bps),
         };
-        if let Some(address) = self.search.next(now, signs, &self.round(), wiring.spec().budget_bytes_per_day)
-            && table.add(wiring, port, Role::Configured, address, Past::default()).is_ok()
+        self.quickest_us = self.quickest_us.into_iter().chain(peer.and_then(|it| it.path(wiring).round_trip_us)).min();
+        let mut round = self.round();
+        // A name whose addresses are its gateways' own has several of one IP version.
+        let is_v4 = |address: &SocketAddr| address.ip().to_canonical().is_ipv4();
+        let lone = self.current.filter(|it| may_move_port && round.iter().all(|other| is_v4(other) != is_v4(it)));
+        round.extend(lone.iter().flat_map(|address| [*address; INQUIRIES]));
+        let address = self.search.next(now, signs, &round, wiring.spec().budget_bytes_per_day)?;
+        if Some(address) != self.current && table.add(wiring, port, Role::Configured, address, Past::default()).is_ok()
         {
+            let mut trial = Trial::new(address, now, seeks_heartbeat);
+            // The address in use cannot delay another's answer, except by filling the line. Two would only share that.
+            if let Some(quickest_us) = self.quickest_us.filter(|_| self.search.is_only_slow(now)) {
+                trial.await_answer_until(now + 2 * quickest_us + QUEUED_US);
+            }
             self.trials.retain(|trial| trial.address != address);
-            self.trials.push(Trial::new(address, now, seeks_heartbeat));
+            self.trials.push(trial);
         }
+        lone.filter(|lone| *lone == address)
+    }
+
+    pub fn end_due_trials(&mut self, wiring: &mut Wiring, table: &mut Table) {
+        let now = wiring.now.uptime;
+        self.end_trials(wiring, table, |trial| trial.is_over(now));
+    }
+
+    /// Whether to leave the gateway in use for one that has said no more than the age of its heartbeat.
+    pub fn would_leave_for(&self, wiring: &Wiring, table: &Table, age_us: u64) -> bool {
+        let (now, Some(peer)) = (wiring.now.uptime, self.peer(table)) else { return false };
+        // A fast clock makes each heartbeat look old, so this goes by when the last one came.
+        let waited_us = now.since(peer.keepalive.confirmed_at.unwrap_or(peer.opened_at));
+        let owed_us = (owes_heartbeat(wiring) && waited_us >= owed_after_us(wiring)).then_some(waited_us);
+        let stale_us = admitted_age_us(peer).or(owed_us.map(|us| us.min(control::OLDEST_HEARTBEAT_US)));
+        stale_us.is_some_and(|stale_us| age_us + FRESHER_US <= stale_us) || self.search.is_withheld(now)
     }
 
     /// Takes note of a frame `from` one of the addresses, before which the node stood at `old`. Moves to an address on
@@ -249,7 +303,11 @@ fn admitted_age_us(peer: &Peer) -> Option<u64> {
 
 /// Whether the node's heartbeat has grown old, although the budget would have paid for a newer one.
 fn owes_heartbeat(wiring: &Wiring) -> bool {
-    wiring.heartbeat_age_us() >= wiring.confirm_age_us().unwrap_or(0) + STALE_US && !wiring.is_holding_back()
+    wiring.heartbeat_age_us() >= owed_after_us(wiring) && !wiring.is_holding_back()
+}
+
+fn owed_after_us(wiring: &Wiring) -> u64 {
+    wiring.confirm_age_us().unwrap_or(0) + STALE_US
 }
 
 fn leave(wiring: &mut Wiring, table: &mut Table, address: SocketAddr) -> Option<Peer> {

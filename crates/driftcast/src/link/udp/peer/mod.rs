@@ -266,6 +266,7 @@ impl Peer {
             }
             Some(
                 Control::Picks
+                | Control::Inquiry { .. }
                 | Control::Wait { .. }
                 | Control::Echo(_)
                 | Control::SealedEcho(..)
