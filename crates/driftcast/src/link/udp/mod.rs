@@ -216,7 +216,13 @@ impl Udp {
             problems.extend(named.connect(wiring, table, port).err());
             let inquired = named.seek_better(wiring, table, port, may_move_port);
             for id in Vec::from_iter(named.in_use().filter_map(|address| Some(table.configured(address)?.0))) {
-                table.update(wiring, id, |peer, wiring| peer.keepalive.notice_news(wiring));
+                table.update(wiring, id, |peer, wiring| {
+                    peer.keepalive.notice_news(wiring);
+                    // The node may have got what it awaited, and the next reply may be minutes away.
+                    if !wiring.node().awaits_offer() {
+                        peer.quieten(wiring);
+                    }
+                });
             }
             if let Some(knock) = named.knock(wiring, table, may_move_port) {
                 self.knock(wiring, port, place, knock);

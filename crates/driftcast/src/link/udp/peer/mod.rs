@@ -438,7 +438,7 @@ impl Peer {
     }
 
     /// Heartbeats for a silent peer would only pile up, and it asks for the newest when it is back.
-    fn quieten(&self, wiring: &mut Wiring) {
+    pub fn quieten(&self, wiring: &mut Wiring) {
         let quiet =
             if self.is_muted { Quiet { heartbeats: true, ..Quiet::default() } } else { self.keepalive.quiet(wiring) };
         self.link.inspect(|&link| wiring.quieten(link, quiet));
