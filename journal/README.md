@@ -49,6 +49,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Retirement on devices](retirement-on-devices.md)
 - [Telling "none yet" from a retirement](none-yet.md)
 - [Honest ages with a clock that cannot be trusted](clocks.md)
+- [Freshness without a clock](nonces.md)
 - [How much of the fleet has it](coverage.md)
 - [`fleet wait`](waiting-for-a-fleet.md)
 
@@ -142,6 +143,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 
 - [One meter for each link](budgets.md)
 - [One protocol on a metered wire](metered-wires.md)
+- [One ledger for a budget](ledger.md)
 - [Advances on a budget's refill](advances.md)
 - [Only elapsed time refills a budget](only-elapsed-time-refills.md)
 - [Short contacts on spent budgets](short-contacts-on-spent-budgets.md)
