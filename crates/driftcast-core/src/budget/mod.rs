@@ -82,7 +82,7 @@ pub struct Meter {
     /// What short traffic, and what a new revocation, may have of the room just now.
     short_room_bytes: f64,
     news_room_bytes: f64,
-    /// How much more the link has lately sent than received.
+    /// See [`Saved::served_bytes`].
     served_bytes: f64,
     /// Whether ordinary data is held back until it can have [`RESUME_BYTES`].
     is_holding_back: bool,
@@ -129,7 +129,7 @@ impl Meter {
             overdraft: Overdraft::Nothing,
             short_room_bytes: 0.0,
             news_room_bytes: 0.0,
-            served_bytes: 0.0,
+            served_bytes: saved.served_bytes as f64,
             is_holding_back: true,
             long_bytes: 0.0,
             is_holding_long: true,
@@ -278,15 +278,14 @@ impl Meter {
     pub fn send(&mut self, bytes: usize, traffic: Traffic) -> bool {
         let (bytes, frame_bytes) = (bytes as f64, self.ledger.frame_bytes);
         let rank = match traffic {
-            Traffic::Probe => PROBES,
+            Traffic::Probe | Traffic::Sequel => PROBES,
             _ if !self.is_holding_back => REST,
             Traffic::Urgent => RESERVE,
             Traffic::Ordinary => POLLS,
         };
-        // A try begins only while its claim holds something, and would be in vain without its echo and its next poll.
-        let is_covered = self.funds(rank) > if rank == PROBES { bytes.min(frame_bytes) - frame_bytes } else { 0.0 };
+        let is_covered = self.funds(rank) > if traffic == Traffic::Sequel { bytes - frame_bytes } else { 0.0 };
         if is_covered {
-            self.served_bytes += if rank == REST { bytes } else { 0.0 };
+            self.served_bytes += if rank == REST && self.overdraft == Overdraft::Mixed { bytes } else { 0.0 };
             self.pay(rank, bytes);
         }
         is_covered

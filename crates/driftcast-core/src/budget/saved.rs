@@ -51,6 +51,9 @@ pub struct Saved {
     /// The part of the last rank's debt that came from receiving more than it held. The refill pays this first.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub overrun_bytes: u64,
+    /// How much more than it has received a [mixed](super::Overdraft::Mixed) link has lately sent.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub served_bytes: u64,
     /// The boot of the machine in which it was saved.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub boot_id: Option<u64>,
@@ -151,6 +154,7 @@ impl Meter {
             boot_id: self.clocks.boot_id,
             uptime_ms: self.clocks.boot_id.map(|_| self.clocks.counted_to.0 / 1_000),
             overrun_bytes: self.overrun_bytes.ceil() as u64,
+            served_bytes: self.served_bytes as u64,
             ..Saved::default()
         }
     }

@@ -280,7 +280,7 @@ fn silent_peers_share_a_quarter_of_the_budget_and_leave_the_other_claims_alone()
         assert!((BUDGET / 6..BUDGET / 4).contains(&all_bytes), "{peers} peers: {all_bytes}");
         assert!(least_bytes > all_bytes / peers as u64 * 9 / 10, "{peers} peers: {least_bytes}");
         drain(&mut meter, Traffic::Probe);
-        assert!(meter.funds(RESERVE) == 70_000.0 && meter.funds(POLLS) == 10_000.0, "{meter:?}");
+        assert!(meter.funds(RESERVE) == 70_000.0 && meter.funds(POLLS) > (10_000 - FRAME) as f64, "{meter:?}");
         let mut started = Meter::new(BUDGET, FRAME, meter.save(), after(DAY_S));
         assert!(drain(&mut started, Traffic::Probe) <= FRAME as u64, "a restart gives no new burst");
     }
@@ -313,7 +313,7 @@ fn a_truck_that_has_spent_all_else_still_probes_every_minute_and_saves_up_for_a_
 fn the_rest_of_a_try_overdraws_by_a_frame_at_most_and_delays_the_next_probe() {
     let mut meter = spent();
     assert!(meter.send(15_000, Traffic::Probe));
-    assert_eq!((0..100).filter(|_| meter.send(37, Traffic::Probe)).count(), FRAME / 37);
+    assert_eq!((0..100).filter(|_| meter.send(37, Traffic::Sequel)).count(), FRAME / 37);
     let can_probe = [180, 240].map(|seconds| {
         meter.advance(after(seconds));
         meter.allowance().probe_gap_us(37).is_some()
@@ -536,14 +536,14 @@ fn answers_that_are_as_long_as_they_may_be_keep_to_the_budget() {
 proptest! {
     #[test]
     fn no_24_hours_carry_more_than_the_budget_whatever_crashes(
-        steps in proptest::collection::vec((0..20_000u64, 0..3usize, 0..9u8), 1..60),
+        steps in proptest::collection::vec((0..20_000u64, 0..4usize, 0..9u8), 1..60),
         is_uplink: bool,
     ) {
         let start = |saved, now| Meter::resume(BUDGET, FRAME, saved, Start { is_uplink, ..uplink(now) });
         let (mut meter, mut clock_s, mut on_disk) = (start(Saved::default(), after(0)), 0, Saved::default());
         let mut sent: Vec<(u64, u64)> = Vec::new();
         for (pause_s, kind, event) in steps {
-            let traffic = [Traffic::Probe, Traffic::Ordinary, Traffic::Urgent][kind];
+            let traffic = [Traffic::Probe, Traffic::Sequel, Traffic::Ordinary, Traffic::Urgent][kind];
             clock_s += pause_s;
             match event {
                 0 => meter = start(on_disk.clone(), after(clock_s)),

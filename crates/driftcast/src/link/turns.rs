@@ -77,7 +77,7 @@ impl Turns {
         self.urgent_lead_bytes = match traffic {
             Traffic::Urgent if self.first_ordinary().is_some() => self.urgent_lead_bytes + bytes as i64,
             Traffic::Urgent => self.urgent_lead_bytes,
-            Traffic::Ordinary | Traffic::Probe => -URGENT_WEIGHT * bytes as i64,
+            Traffic::Ordinary | Traffic::Probe | Traffic::Sequel => -URGENT_WEIGHT * bytes as i64,
         };
     }
 

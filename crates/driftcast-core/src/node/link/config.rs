@@ -128,9 +128,10 @@ pub(super) struct Need {
 /// What a frame is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Traffic {
-    /// A try to reach a silent peer, or one that has often been made in vain, with the rest of its handshake. These have a
-    /// share of their own.
+    /// A try to reach a silent peer, or one that has often been made in vain. These have a share of their own.
     Probe,
+    /// The rest of a try, such as an echo. It may overdraw that share by a frame, or the try would have been in vain.
+    Sequel,
     /// Anything else.
     Ordinary,
     /// A root, a release with an urgent version, that release's symbols, or a report that leads to them.
@@ -202,7 +203,7 @@ impl Allowance {
     /// What this kind of traffic may have.
     pub fn bytes(&self, traffic: Traffic) -> u64 {
         match traffic {
-            Traffic::Probe | Traffic::Ordinary => self.ordinary_bytes,
+            Traffic::Probe | Traffic::Sequel | Traffic::Ordinary => self.ordinary_bytes,
             Traffic::Urgent => self.urgent_bytes.max(self.ordinary_bytes),
         }
     }

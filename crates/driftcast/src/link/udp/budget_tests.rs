@@ -144,9 +144,10 @@ fn a_spent_truck_reaches_the_second_address_of_its_second_name() {
 
 #[test]
 fn a_truck_that_has_spent_its_probes_echoes_the_challenge_that_an_urgent_frame_has_drawn() {
-    let mut truck = Truck::spent(&[&[Some(1)]], 0);
+    let mut truck = Truck::spent(&[&[Some(u32::MAX)]], 0);
     assert!(truck.link.accounts.wiring(&mut truck.node, truck.now).charge(15_000, Traffic::Probe));
     assert_eq!(truck.run(20), None);
+    truck.gateways[0].echoes_to_lose = Some(0);
     let Truck { link: Link { transport, accounts, .. }, node, now, .. } = &mut truck;
     transport.send(&mut accounts.wiring(node, *now), LinkId(1), &[0; 30], Traffic::Urgent);
     assert_eq!(truck.run(1), Some(0));

@@ -278,7 +278,7 @@ impl Udp {
             }
         };
         let poll = Control::Poll { id: 0, padded_to: 0 }.to_frame();
-        from.map(|from| from.send(wiring, (to, None), &poll, Traffic::Probe));
+        from.map(|from| from.send(wiring, (to, None), &poll, Traffic::Sequel));
     }
 
     /// Asks from a new port how fresh the gateway is that a load balancer would give that. The gateway keeps nothing of
@@ -321,7 +321,7 @@ impl Udp {
                 {
                     spare.is_better = true;
                     let poll = Control::Poll { id: 0, padded_to: 0 }.to_frame();
-                    let _ = spare.port.send(wiring, (meta.addr, None), &poll, Traffic::Probe);
+                    let _ = spare.port.send(wiring, (meta.addr, None), &poll, Traffic::Sequel);
                 }
                 _ => {}
             }

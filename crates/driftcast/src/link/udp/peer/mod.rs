@@ -407,7 +407,7 @@ impl Peer {
             return;
         }
         let is_usual_try = |wiring: &Wiring| is_first && wiring.allowance().upkeep_bytes != Some(0);
-        let payer = |wiring: &Wiring| if is_usual_try(wiring) { Traffic::Ordinary } else { Traffic::Probe };
+        let payer = |wiring: &Wiring| if is_usual_try(wiring) { Traffic::Ordinary } else { Traffic::Sequel };
         // The peer has forgotten this end's terms.
         (self.keepalive, self.reminder) = Default::default();
         // Only a report tells the peer of other limits, or that this end holds back. A new link's greeting is one.
