@@ -30,6 +30,11 @@ pub fn write_nonce(out: &mut Vec<u8>, nonce: &Nonce) {
     write_part(out, NONCE, nonce);
 }
 
+/// Whether a frame has that part and no more.
+pub fn is_nonce(frame: &[u8]) -> bool {
+    matches!(frame, [NONCE, len, nonce @ ..] if [usize::from(*len), nonce.len()] == [size_of::<Nonce>(); 2])
+}
+
 impl NoncePath {
     /// A longer path is malformed. That bounds its hashing, and how many guessed nonces one heartbeat can cover.
     pub const MAX_LEN: usize = 32;

@@ -7,7 +7,7 @@ use super::{LinkConfig, OnAir, Traffic, View, advert};
 use crate::node::catalog::Class;
 use crate::node::coverage::Digests;
 use crate::statement::{Head, Statement, Trust};
-use crate::wire::{Advert, ClassFilter, Inventory, MAX_PARTS, Part, PeerState, Priority, Request, Synopsis};
+use crate::wire::{Advert, ClassFilter, Inventory, MAX_PARTS, Part, PeerState, Priority, Request, Synopsis, nonces};
 use crate::{Bytes, ClassId, Version};
 
 /// A copy of what a node's reports say, from [`Node::template`](crate::node::Node::template).
@@ -117,6 +117,9 @@ impl Template {
 
     /// Reads a frame, whatever its bytes. It costs no hash.
     pub fn read(&self, mut frame: &[u8]) -> PeerFrame {
+        if nonces::is_nonce(frame) {
+            return PeerFrame::Probe(Traffic::Ordinary);
+        }
         let (mut state, mut advert, mut requests) = (None, None, Vec::new());
         for _ in 0..MAX_PARTS {
             match Part::take(&mut frame) {
@@ -125,7 +128,6 @@ impl Template {
                 Some(Part::Request(request)) => requests.push(request),
                 Some(Part::Head(piece) | Part::Piece(piece)) if self.pieces.contains(piece) => {}
                 Some(Part::Skipped) => {}
-                Some(Part::Nonce(_)) => return PeerFrame::Probe(Traffic::Ordinary),
                 _ => break,
             }
             if frame.is_empty() {
