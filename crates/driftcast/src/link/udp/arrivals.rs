@@ -83,7 +83,6 @@ impl Udp {
         let wire_bytes = frame.len() + datagram::overhead_bytes(address);
         let is_two_way = wiring.spec().direction == Direction::Both;
         let owner = self.owners.get(&address).copied().filter(|_| is_two_way);
-        owner.inspect(|&place| self.named[place].end_due_trials(wiring, &mut self.table));
         if let Some(place) = self.seeker_of(wiring.now.uptime, address).filter(|_| is_two_way)
             && self.table.configured(address).is_none()
         {

@@ -33,8 +33,6 @@ const FRESHER_US: u64 = 64_000_000;
 
 /// A load balancer may give the same gateway again, so each round asks from this many new ports.
 const INQUIRIES: usize = 3;
-/// A line is full if a trial's first answer is this much later than the quickest that the address in use has given.
-const QUEUED_US: u64 = 500_000;
 
 pub struct Named {
     pub name: Name,
@@ -48,8 +46,6 @@ pub struct Named {
     knocked_at: Uptime,
     search: Search,
     trials: Vec<Trial>,
-    /// The shortest round trip of the address in use.
-    quickest_us: Option<u64>,
     /// Decides the order in which this truck tries the addresses.
     order_seed: u64,
     lookups: Lookups,
@@ -65,19 +61,7 @@ impl Named {
     pub fn new(text: &str) -> Self {
         let (addresses, current, turn, knock_at, knocked_at, search, trials, lookups) = Default::default();
         let (name, order_seed) = (Name::new(text), fastrand::u64(..));
-        Self {
-            name,
-            addresses,
-            current,
-            turn,
-            knock_at,
-            knocked_at,
-            search,
-            trials,
-            quickest_us: None,
-            order_seed,
-            lookups,
-        }
+        Self { name, addresses, current, turn, knock_at, knocked_at, search, trials, order_seed, lookups }
     }
 
     pub fn peer<'a>(&self, table: &'a Table) -> Option<&'a Peer> {
@@ -184,7 +168,6 @@ impl Named {
         let left = self.current.replace(address).and_then(|old| leave(wiring, table, old));
         let past = Past { awaited_since: left.and_then(|peer| peer.answers.awaited_since()), ..Past::default() };
         self.search.note_move();
-        self.quickest_us = None;
         self.trials.retain(|trial| trial.address != address);
         self.trials
             .iter_mut()
@@ -207,7 +190,7 @@ impl Named {
             return None;
         }
         let (now, allowance) = (wiring.now.uptime, wiring.allowance());
-        self.end_due_trials(wiring, table);
+        self.end_trials(wiring, table, |trial| now >= trial.ends_at);
         // A spent budget is sent no routine release, and a heartbeat does not say which are urgent.
         let releases = if wiring.is_holding_back() { 0 } else { wiring.node().lacked_releases() };
         let ([urgent_bytes, routine_bytes], peer) = (wiring.node_mut().lacked_bytes(allowance), self.peer(table));
@@ -218,7 +201,6 @@ impl Named {
             lacked: [releases, urgent_bytes, routine_bytes],
             rate_bps: Some(wiring.spec().rate_bps),
         };
-        self.quickest_us = self.quickest_us.into_iter().chain(peer.and_then(|it| it.path(wiring).round_trip_us)).min();
         let mut round = self.round();
         // A name whose addresses are its gateways' own has several of one IP version.
         let is_v4 = |address: &SocketAddr| address.ip().to_canonical().is_ipv4();
@@ -227,20 +209,10 @@ impl Named {
         let address = self.search.next(now, signs, &round, wiring.spec().budget_bytes_per_day)?;
         if Some(address) != self.current && table.add(wiring, port, Role::Configured, address, Past::default()).is_ok()
         {
-            let mut trial = Trial::new(address, now, seeks_heartbeat);
-            // The address in use cannot delay another's answer, except by filling the line. Two would only share that.
-            if let Some(quickest_us) = self.quickest_us.filter(|_| self.search.is_only_slow(now)) {
-                trial.await_answer_until(now + 2 * quickest_us + QUEUED_US);
-            }
             self.trials.retain(|trial| trial.address != address);
-            self.trials.push(trial);
+            self.trials.push(Trial::new(address, now, seeks_heartbeat));
         }
         lone.filter(|lone| *lone == address)
-    }
-
-    pub fn end_due_trials(&mut self, wiring: &mut Wiring, table: &mut Table) {
-        let now = wiring.now.uptime;
-        self.end_trials(wiring, table, |trial| trial.is_over(now));
     }
 
     /// Whether to leave the gateway in use for one that has said no more than the age of its heartbeat.

@@ -20,8 +20,6 @@ const WAIT_US: (u64, u64) = (5_000_000, 20_000_000);
 const STEP_US: u64 = 3_000_000;
 /// The pause between rounds is half of the search so far, and at least this.
 const LEAST_GAP_US: u64 = 60_000_000;
-/// A download that has had something within this time is only slow.
-const FLOWING_US: u64 = 15_000_000;
 /// A revocation of which nothing has come for this long is worth a move to any other gateway. A crowded one takes less.
 const WITHHELD_US: u64 = 240_000_000;
 /// About what a trial costs.
@@ -106,13 +104,6 @@ impl Lack {
 impl Search {
     pub fn is_on(&self) -> bool {
         self.since.is_some()
-    }
-
-    /// Whether all that is wrong is the pace of a download.
-    pub fn is_only_slow(&self, now: Uptime) -> bool {
-        let [releases, urgent, routine] = self.lacks;
-        let is_flowing = urgent.or(routine).and_then(|lack| lack.fed_at).is_some_and(|at| now.since(at) < FLOWING_US);
-        is_flowing && !self.stale.contains(&true) && releases.is_none_or(|lack| !lack.was_overdue)
     }
 
     /// Whether a release or a revocation's bytes have long been lacked in vain.

@@ -26,9 +26,7 @@ impl Standing {
 
 pub struct Trial {
     pub address: SocketAddr,
-    ends_at: Uptime,
-    /// It ends sooner if its address has not been heard by then.
-    answer_by: Option<Uptime>,
+    pub ends_at: Uptime,
     /// Whether a heartbeat was overdue at its start. If not, any gateway may have a newer one than the node has asked for.
     pub seeks_heartbeat: bool,
     pub has_brought_heartbeat: bool,
@@ -41,24 +39,14 @@ impl Trial {
         Self {
             address,
             ends_at: now + TRIAL_US,
-            answer_by: None,
             seeks_heartbeat,
             has_brought_heartbeat: false,
             delivered: Default::default(),
         }
     }
 
-    pub fn await_answer_until(&mut self, at: Uptime) {
-        self.answer_by = Some(at);
-    }
-
-    pub fn is_over(&self, now: Uptime) -> bool {
-        now >= self.ends_at || self.answer_by.is_some_and(|at| now >= at)
-    }
-
     /// Credits a frame, which took the node from `old` to `new`, to this address or else to the one in use.
     pub fn credit(&mut self, is_own: bool, [old, new]: [Standing; 2], traffic: Traffic) {
-        self.answer_by.take_if(|_| is_own);
         let [urgent, releases, routine] = &mut self.delivered[usize::from(is_own)];
         *(if traffic == Traffic::Urgent { urgent } else { routine }) += new.symbols - old.symbols;
         *releases += u64::from(new.digest != old.digest);
