@@ -43,18 +43,19 @@ The refill is 68.5% of the budget a day, and one loop shares it out in that orde
 After an overdraft the higher claims are sure of only 20% of the refill. The other 15% is theirs at once, at their full pace, and the first rank has it at 1% of the budget in ten minutes.
 So a burst of revocations that spends everything leaves a small one in every ten minutes of the next three hours. No design can keep that up: 3.5 kB in ten minutes is half of 1 MB a day.
 
-The file's format is unchanged. What 0.2.0 had advanced becomes a debt, and what it had locked is the first rank's claim.
+A file of 0.2.0 opens as it is. What 0.2.0 had advanced becomes a debt, and what it had locked is the first rank's claim.
 
 ## What each change gains
 
 | Change | Test | Before | After |
 |---|---|---|---|
 | The overdraft for new revocations | `spent_gateways_finish_no_revocation` | Not in ten minutes | At once |
-| The same on radios | `contacts_of_two_seconds_...` | Two of eight seeds missed | CONTACTS |
+| The same on radios | `contacts_of_two_seconds_...` | Two of eight seeds missed | Both hold |
 | The first rank's pace | `spent_truck_is_late_for_a_small_revocation` | Not in ten minutes | About two minutes |
 | The probes' own claim, which also pays for checks of a mirror | `spent_truck_stays_with_a_stale_mirror` | Not in ten minutes | Under eight minutes |
 
-SIZES
+The aim of less code than 0.2.0 was missed. Without its tests the meter had 902 lines in 0.2.0, then 960, and has about 945 now. With the links' rules those are 1,697, 1,804 and about 1,780.
+Since 0.2.0 it has gained witnesses for time, haste and the warning of a small budget. `busy-cell` is met on its five seeds. `patchy-cell` has a C99 of 7.8, 10.4, 8.1, 8.4 and 10.2 s, so two seeds miss its 10 s.
 
 ## What failed
 
@@ -66,6 +67,8 @@ SIZES
 | The last 3% of the room was kept for the first rank | Two gateways answered one request each, and 35 kB came that nothing had allowed. The late truck was still late | 15% of the refill, which is 10% of the budget |
 | The probes' claim was 2%, and had an overdrawn frame of its own | 100 kB a day lost 5% of its refill, and carried 23.6 of a bundle's 25 kB in a day | 1.5%, and one frame for polls and probes. Small budgets also resume at 5% and not 3.75%, since each resumption costs 1.6 kB |
 | Every wire that was no uplink stopped overdrawing once it served | The simulator's gateways have a budget for each truck, so `busy-cell` missed five releases | Only a link with a fixed port and a `peer` has that rule |
+| What such a link had served was not saved | Five crashes let a holder give 47% of its budget | It is saved |
+| Every probe could overdraw its claim by a frame, so that sequels needed no name | By reasoning, quick polls then put the next probe off by six minutes | Only sequels may |
 
 ## Costs
 
