@@ -89,8 +89,9 @@ impl TrustFile {
     #[cfg(feature = "std")]
     pub fn to_json(&self) -> String {
         let in_hex = |statement: &Statement| hex::encode(statement.to_bytes());
-        let releases = |are_lists: bool| -> Vec<String> {
-            self.newest.iter().filter(|it| it.is_list == are_lists).map(Release::statement).map(in_hex).collect()
+        let releases = |need_0_3: bool| -> Vec<String> {
+            let needs_0_3 = |it: &Release| it.is_list || it.patches_lines || it.secret.is_some();
+            self.newest.iter().filter(|it| needs_0_3(it) == need_0_3).map(Release::statement).map(in_hex).collect()
         };
         let json = TrustJson {
             format: FORMAT,

@@ -39,6 +39,8 @@ pub(crate) enum Secrecy {
     AsBefore,
     /// It makes its class secret.
     Secret,
+    /// The operator says that its class is public.
+    Public,
     /// It is this module's own, for the key class.
     Keys,
 }
@@ -75,6 +77,12 @@ impl Issuer {
     /// [begun](Self::begin_secrets).
     pub fn secretly(self) -> Self {
         Self(Machine { secrecy: Secrecy::Secret, ..self.0 })
+    }
+
+    /// The same issuer, with the operator's word that the class is public. A machine that is restored or cut off needs that,
+    /// or [`Self::secretly`], for a class that it does not know.
+    pub fn publicly(self) -> Self {
+        Self(Machine { secrecy: Secrecy::Public, ..self.0 })
     }
 
     /// Makes the master key and publishes the key class, unless the fleet has that already. Returns whether it did.
@@ -229,7 +237,12 @@ pub(crate) fn generation_for(
     match decision.content {
         _ if machine.secrecy == Secrecy::Keys => return Ok(None),
         Content::Nothing | Content::EmptyForOpa(_) => return Ok(so_far),
-        _ if so_far.is_none() && machine.secrecy == Secrecy::AsBefore => return Ok(None),
+        _ if machine.secrecy == Secrecy::Public => {
+            return so_far.map_or(Ok(None), |_| Err(SecretRefusal::StaysSecret(class.clone()).into()));
+        }
+        _ if so_far.is_none() && machine.secrecy == Secrecy::AsBefore => {
+            return refuse_unknown(machine, ledger, class).map(|()| None);
+        }
         Content::Staged(..) | Content::Promotion(_) => return Err(SecretRefusal::Rollout(class.clone()).into()),
         Content::List(_) => {}
         _ if machine.stores.is_cut_off && !decision.urgent => return Err(SecretRefusal::CutOff(class.clone()).into()),
@@ -243,6 +256,18 @@ pub(crate) fn generation_for(
     } else {
         Err(SecretRefusal::KeysOutdated.into())
     }
+}
+
+/// Fails if the fleet has secrets, and `class` may be one of them whose every release this machine lacks.
+fn refuse_unknown(machine: &Machine, ledger: &Ledger, class: &ClassName) -> Result<()> {
+    let has_release = |part: ClassName| ledger.own(&part).is_some() || ledger.verified(&part).next().is_some();
+    if [Some(class.clone()), class.list_of()].into_iter().flatten().any(has_release) {
+        return Ok(());
+    }
+    let knows_keys = !ledger.is_ended(&key_class());
+    let may_lack = machine.stores.is_cut_off || ledger.state.restores.may_lack_release(class);
+    let is_unsure = if knows_keys { may_lack } else { machine.stores.local.get(MASTER_KEY)?.is_some() };
+    if is_unsure { Err(SecretRefusal::Unknown(class.clone()).into()) } else { Ok(()) }
 }
 
 /// Fails if `class` is the key class, and the decision is not this module's.

@@ -60,6 +60,13 @@ pub enum SecretRefusal {
          pass --urgent if the release matters more"
     )]
     CutOff(ClassName),
+    #[error(
+        "this machine is restored, new or without the bucket, and cannot tell whether {0} is secret; pass --secret or \
+         --secret=false"
+    )]
+    Unknown(ClassName),
+    #[error("{0} is secret, and stays so; publish under another name what everyone may read")]
+    StaysSecret(ClassName),
     #[error("{0} has been secret, although its last release is not; pass --secret")]
     WasSecret(ClassName),
 }

@@ -276,6 +276,32 @@ fn a_secret_list_grows_in_place_across_an_eviction_and_the_evicted_device_calls_
 }
 
 #[test]
+fn a_machine_that_cannot_tell_whether_a_class_is_secret_asks() {
+    let ([a, b], [first, second]) = (fleet(21).share(&FakeDisk::new(0)), versions());
+    let (a, b) = (a.named("a"), b.named("b"));
+    let publish = |issuer: &Issuer, name: &str| issuer.publish(&class(name), second.clone(), true, a.tick());
+    a.publish("maps", &first);
+    let (mut relay, feed) = Station::relay(&b);
+    relay.tend(&feed);
+    publish(&a.issuer.clone().secretly(), "drivers").unwrap();
+    assert!(matches!(refusal(publish(&a.issuer.clone().publicly(), "drivers")), SecretRefusal::StaysSecret(_)));
+
+    let alone = b.issuer.without_store();
+    assert!(matches!(refusal(publish(&alone, "drivers")), SecretRefusal::Unknown(_)));
+    assert!(publish(&alone, "maps").unwrap().release.secret.is_none());
+    assert!(publish(&alone.clone().publicly(), "tolls").unwrap().release.secret.is_none());
+    assert!(publish(&alone.secretly(), "drivers").unwrap().release.secret.is_some());
+
+    let rebuilt = Rig::new(22);
+    let first_trust = rebuilt.disk.snapshot(&rebuilt.paths.trust());
+    rebuilt.issuer.begin_secrets(rebuilt.tick(), &mut || rebuilt.secret()).unwrap();
+    rebuilt.issuer.clone().secretly().publish(&class("drivers"), first, false, rebuilt.tick()).unwrap();
+    rebuilt.wipe();
+    rebuilt.disk.restore(&first_trust);
+    assert!(matches!(refusal(publish(&rebuilt.issuer, "drivers")), SecretRefusal::Unknown(_)));
+}
+
+#[test]
 fn two_machines_that_evict_apart_end_with_keys_that_shut_out_both_and_open_what_each_has_published() {
     let ([a, b], [first, second, third]) = (fleet(10).share(&FakeDisk::new(0)), versions());
     let (a, b) = (a.named("a").secretly(), b.named("b").secretly());

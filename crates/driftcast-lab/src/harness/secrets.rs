@@ -16,6 +16,11 @@ fn master_bytes(scenario: &Scenario) -> [u8; 32] {
     std::array::from_fn(|_| rng.u8(..))
 }
 
+/// When the fleet is made, if all else begins at `first`. Keys are urgent news, so those from before the run are a day old.
+pub(super) fn begun_at(scenario: &Scenario, first: Timestamp) -> Timestamp {
+    Timestamp::from_unix_ms(first.unix_ms() - if scenario.spec.secret.is_some() { 86_400_000 } else { 0 })
+}
+
 /// Makes the master key, and the evictions from before the run.
 pub(super) fn begin(scenario: &Scenario, issuer: &Issuer, now: Timestamp) -> Result<()> {
     let Some(secret) = &scenario.spec.secret else { return Ok(()) };

@@ -65,9 +65,10 @@ impl Setup {
         let origin = Timestamp::from_unix_ms(origin_unix_ms);
         let first = Timestamp::from_unix_ms(origin_unix_ms + Clerk::first_us(&scenario) / 1000);
         let mut entropy = || std::array::from_fn(|_| rng.u8(..));
-        let issuer = Issuer::init(Arc::new(disk.clone()), &issuer_paths(root), &choices, first, &mut entropy)?;
+        let begun = super::secrets::begun_at(&scenario, first);
+        let issuer = Issuer::init(Arc::new(disk.clone()), &issuer_paths(root), &choices, begun, &mut entropy)?;
 
-        super::secrets::begin(&scenario, &issuer, origin)?;
+        super::secrets::begin(&scenario, &issuer, begun)?;
         let trust = issuer.trust()?;
         let mut arsenal = Arsenal::with_stamped_forgeries(&trust, scenario.spec.stamped_forgeries.unwrap_or(0));
         let (mut preinstall, mut preinstalled) = (Parcel::default(), Vec::new());

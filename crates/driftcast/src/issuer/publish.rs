@@ -329,9 +329,11 @@ pub struct PublishArgs {
     #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
     small: Option<bool>,
 
-    /// Encrypt it, so that only devices with a key can read it. The class stays secret from then on
-    #[arg(long, conflicts_with = "propose")]
-    secret: bool,
+    /// Encrypt it, so that only devices with a key can read it. The class stays secret from then on. `--secret=false` says
+    /// that it is public, where a machine cannot tell
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    #[arg(conflicts_with = "propose")]
+    secret: Option<bool>,
 
     /// Sign the content of a gzip file, and not the file itself
     #[arg(long)]
@@ -362,8 +364,9 @@ impl PublishArgs {
             ..Consent::default()
         };
         self.decision.with_issuer(consent, |issuer| match self.secret {
-            true => self.publish(&issuer.clone().secretly()),
-            false => self.publish(issuer),
+            Some(true) => self.publish(&issuer.clone().secretly()),
+            Some(false) => self.publish(&issuer.clone().publicly()),
+            None => self.publish(issuer),
         })
     }
 
@@ -400,7 +403,7 @@ impl PublishArgs {
             };
             let candidate = Candidate { class, bundle: &bundle, previous_len, classes: &classes };
             guard::check(&candidate, allow).with_context(named)?;
-            if self.secret && terms.is_none() && !self.decision.dry_run {
+            if self.secret == Some(true) && terms.is_none() && !self.decision.dry_run {
                 super::secrets::begin(&issuer.clone().with_note(None))?;
             }
             Ok(match terms {

@@ -53,9 +53,10 @@ pub struct InitArgs {
     #[arg(long)]
     verbatim: bool,
 
-    /// Encrypt it, so that only devices with a key can read it
-    #[arg(long)]
-    secret: bool,
+    /// Encrypt it, so that only devices with a key can read it. `--secret=false` says that it is public, where a machine
+    /// cannot tell
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    secret: Option<bool>,
 
     /// Make it fit for microcontrollers, which have room for about 3,000 ids
     #[arg(long, conflicts_with = "secret")]
@@ -69,8 +70,11 @@ impl InitArgs {
         ids.sort_unstable();
         ids.dedup();
         let given = ids.len();
-        let issuer =
-            if self.secret { crate::issuer::secrets::begin(&issuer).map(|()| issuer.secretly())? } else { issuer };
+        let issuer = match self.secret {
+            Some(true) => crate::issuer::secrets::begin(&issuer).map(|()| issuer.secretly())?,
+            Some(false) => issuer.publicly(),
+            None => issuer,
+        };
         let issuer = issuer.with_consent(driftcast_issuer::Consent { small: Some(self.small), ..Default::default() });
         let (list, _) = issuer.create_list(&self.class, &user(), ids, &now)?;
         let left = list.ids().len().saturating_sub(given);
