@@ -23,7 +23,7 @@ A stream belongs to a machine and a slot, and a process locks a slot for one wri
 machine would let a paused command stop the daemon. A batch is known by its checksum, so a cloned or restored machine that writes a stream twice loses nothing.
 
 The directory, the spare and the bucket each hold the set in any number of files. Mending is the same everywhere: save the batches that a place lacks. So is packing: save one file, and then remove its parts.
-Nothing is ever dropped, since the log must say who made each change. At 10,000 changes a day it grows by about 1 MB a day, and a process holds all of it in memory.
+Nothing is ever dropped, since the log must say who made each change. [That has a price](#what-is-left).
 
 **Objects in the bucket are signed with a release key.** The first design had no signature. Whoever could write to the bucket could then have had any removal signed, which is more than the threat model gives him.
 The signature is on the object and not on the batch, so that after a revocation of keys each machine can upload what it has under the new key.
@@ -118,3 +118,11 @@ From the acknowledgement to "listed" took 0.12 s at the median, 0.23 s on two co
 
 On a host that was loaded several times over, the same benchmark gave 53 ms in a directory, and 3.8 s on two machines, where SeaweedFS had four of the shared cores and the clients fell behind. Its medians to "listed" were 0.8 to 2 s.
 No optimisation was tried, so there is no figure for each part of the design by itself.
+
+## What is left
+
+**The log is never shortened.** 50,000 requests of one id each took 78 bytes apiece on disk and 760 in the daemon, and a command then needed 0.17 s of a development build's time. The figures for a year are those, multiplied.
+Dropping batches from one place does nothing, since any other machine puts them back, and a coverage counts every batch. It needs a signed cut that all machines accept, with a snapshot that keeps the names of the additions which a late removal may still take back.
+A mistake there loses acknowledged changes, so it was not built without time to explore it.
+
+**The audit has only each release's counts by service.** A hash of the batches in that line would be easy. It would prove nothing without an export of the list's log and a check of it, which should share their format with that cut.
