@@ -3,7 +3,7 @@
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 
-use driftcast_base::Uptime;
+use driftcast_base::{Uptime, Version};
 use driftcast_format::statement::{Assembly, Checked, Head, Kind, Trust};
 
 use crate::Counters;
@@ -32,7 +32,7 @@ pub enum Outcome {
     Nothing,
     /// Its stamp or signature is false. The rest of its frame is then dropped, so that a frame costs one check at most.
     Forged,
-    TooLong(Topic),
+    TooLong(Topic, Version),
     Whole(Topic, Checked),
 }
 
@@ -85,8 +85,9 @@ impl Admission {
     fn review(&mut self, place: usize) -> Outcome {
         let (assembly, (topic, _)) = (&self.assemblies[place], self.begun[place]);
         if assembly.len_bytes() > topic.max_bytes() {
-            Head::parse(self.remove(place).head()).iter().for_each(|head| self.settle(head));
-            return Outcome::TooLong(topic);
+            let assembly = self.remove(place);
+            let head = Head::parse(assembly.head()).inspect(|head| self.settle(head));
+            return head.map_or(Outcome::Nothing, |head| Outcome::TooLong(topic, head.version));
         }
         let whole = assembly.is_whole().then(|| self.remove(place)).and_then(Assembly::<Checked>::finish);
         whole.map_or(Outcome::Nothing, |statement| Outcome::Whole(topic, statement))

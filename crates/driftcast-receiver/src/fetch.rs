@@ -18,7 +18,7 @@ use embedded_storage::nor_flash::NorFlash;
 use serde::{Deserialize, Serialize};
 
 use crate::field::Multiples;
-use crate::store::{self, BLOCK_BYTES, Bits, File, Store, Writer};
+use crate::store::{self, BLOCK_BYTES, Bits, End, File, Store, Writer};
 use crate::{Error, Result};
 
 const CHECKSUM_BYTES: usize = 4;
@@ -45,6 +45,8 @@ pub struct Fetch {
     row_count: usize,
     /// Whether a write may have been cut short just after the last row.
     may_be_torn: bool,
+    /// Whether a block of the rows has been replaced, which a record must then say.
+    pub has_moved: bool,
     used_leaves: Bits,
     /// With their places, newest first.
     nodes: VecDeque<(u16, Node)>,
@@ -93,6 +95,7 @@ impl Fetch {
             unknowns: geometry.block_symbols.saturating_sub(plan.known_symbols) as usize,
             row_count: 0,
             may_be_torn: false,
+            has_moved: false,
             used_leaves: Bits::below(geometry.leaves() as usize),
             nodes: VecDeque::new(),
             plan,
@@ -125,19 +128,6 @@ impl Fetch {
         if place == ROOT_PLACE { Some(self.plan.spec.root) } else { kept() }
     }
 
-    /// Moves the last rows to a fresh block if need be, since no word may be written twice. It says whether it did.
-    pub fn mend_end(&mut self, store: &mut Store<impl NorFlash>) -> Result<bool> {
-        let rows = &mut self.plan.rows;
-        let last_block = rows.len - rows.len % BLOCK_BYTES..rows.len;
-        let must_move = self.may_be_torn && !last_block.is_empty();
-        if must_move {
-            let moved = store::create(store, |store, out| out.copy(store, rows, last_block))?;
-            rows.blocks[(rows.len / BLOCK_BYTES) as usize] = moved.blocks[0];
-        }
-        self.may_be_torn = false;
-        Ok(must_move)
-    }
-
     /// Makes a row of a verified symbol, and says whether it was of use. `log` is the class's.
     pub fn add<F: NorFlash>(&mut self, store: &mut Store<F>, log: &File, leaf: u32, symbol: &[u8]) -> Result<bool> {
         if self.is_complete() || !self.used_leaves.set(leaf as usize, true) {
@@ -165,9 +155,11 @@ impl Fetch {
         inverse.scale(&mut row);
         row.extend(self.checksum(&row));
         row.resize(self.stored_bytes::<F>(self.row_count) as usize, 0);
-        let mut writer = Writer::new(&mut self.plan.rows);
+        let (blocks, end) = (self.plan.rows.blocks.clone(), if self.may_be_torn { End::Torn } else { End::Clean });
+        let mut writer = Writer::new(&mut self.plan.rows, end);
         let written = writer.write(store, &row).and_then(|()| writer.finish(store));
-        written.inspect_err(|_| (self.plan.rows.len, self.may_be_torn) = (offset, true))?;
+        (self.may_be_torn, self.has_moved) = (written.is_err(), self.has_moved || self.plan.rows.blocks != blocks);
+        written.inspect_err(|_| self.plan.rows.len = offset)?;
         self.row_count += 1;
         Ok(true)
     }

@@ -11,7 +11,7 @@ use embedded_storage::nor_flash::NorFlash;
 
 use crate::class::Class;
 use crate::store::{PAGE_BYTES, Store};
-use crate::{Error, Receiver};
+use crate::{Error, Receiver, Trouble};
 
 /// Whether an id is in a list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,6 +38,8 @@ pub enum Doubt {
     LacksUrgent,
     #[error("the list may be a thief's, or may have lost a revocation")]
     Disputed,
+    #[error("a release of the list, or the next root, is too long for a small device or needs a newer program")]
+    Unreadable,
     #[error("the list is older than the limit, or its age is unknown")]
     TooOld,
 }
@@ -59,6 +61,7 @@ impl<F: NorFlash> Receiver<F> {
             (Finding::Missing(_), _) | (_, None) => base.err().or(urgent.err()).unwrap_or(Doubt::Missing),
             (Finding::Failed(..), _) => Doubt::Damaged,
             (_, Some(status)) if status.is_disputed => Doubt::Disputed,
+            (_, Some(status)) if status.trouble == Some(Trouble::Unreadable) => Doubt::Unreadable,
             (Finding::BaseTooOld, _) => Doubt::LacksUrgent,
             (_, Some(status)) if status.missing_urgent.is_some() => Doubt::LacksUrgent,
             (_, Some(status)) if max_age_s.is_some_and(|max_s| status.age_s.is_none_or(|age_s| age_s > max_s)) => {

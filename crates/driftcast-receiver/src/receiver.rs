@@ -25,8 +25,6 @@ pub struct Receiver<F> {
     may_check_waiting: bool,
     retry_at: Uptime,
     counters: Counters,
-    /// Whether the newest root could not be taken.
-    pub(crate) has_unreadable_root: bool,
 }
 
 /// What a receiver has done since it was opened. Each count wraps round.
@@ -65,8 +63,8 @@ impl<F: NorFlash> Receiver<F> {
     }
 
     fn of(store: Store<F>, state: State) -> Self {
-        let (admission, waiting, may_check_waiting, retry_at, counters, has_unreadable_root) = Default::default();
-        Self { store, state, admission, waiting, may_check_waiting, retry_at, counters, has_unreadable_root }
+        let (admission, waiting, may_check_waiting, retry_at, counters) = Default::default();
+        Self { store, state, admission, waiting, may_check_waiting, retry_at, counters }
     }
 
     /// What it has done since it was opened.
@@ -107,14 +105,14 @@ impl<F: NorFlash> Receiver<F> {
                     self.counters.forgeries = self.counters.forgeries.wrapping_add(1);
                     break;
                 }
-                Outcome::TooLong(topic) => self.note_unreadable(topic),
+                Outcome::TooLong(topic, version) => self.state.note_unreadable(topic, version),
                 // Other statements may have been accepted while its pieces came in.
                 Outcome::Whole(topic, statement) if self.state.news_in(&statement.head()) == Some(topic) => {
                     match self.state.accept(topic, &statement, now) {
-                        Ok(()) if topic == Topic::Root => {
-                            (self.admission, self.has_unreadable_root) = Default::default()
+                        Ok(()) if topic == Topic::Root => self.admission = Admission::default(),
+                        Err(error) if error.needs_upgrade() => {
+                            self.state.note_unreadable(topic, statement.head().version)
                         }
-                        Err(error) if error.needs_upgrade() => self.note_unreadable(topic),
                         Ok(()) | Err(_) => {}
                     }
                     if self.state.news_in(&statement.head()).is_some() {
@@ -125,15 +123,6 @@ impl<F: NorFlash> Receiver<F> {
             }
         }
         Ok(())
-    }
-
-    fn note_unreadable(&mut self, topic: Topic) {
-        match topic {
-            Topic::Root => self.has_unreadable_root = true,
-            Topic::Class(place) => self.state.classes[place].trouble = Some(Trouble::Unreadable),
-            // The age then grows, which says enough.
-            Topic::Heartbeat => {}
-        }
     }
 
     /// Checks symbols or an anchor and uses them, or says what it must wait for.
@@ -152,8 +141,8 @@ impl<F: NorFlash> Receiver<F> {
                         lack = None;
                         let symbols = branch.content.chunks_exact(fetch.plan.spec.symbol_size.into());
                         for (leaf, symbol) in (branch.span.first..).zip(symbols) {
-                            class.is_unsaved |= fetch.mend_end(&mut self.store)?;
                             let was_of_use = fetch.add(&mut self.store, &class.files.log, leaf, symbol)?;
+                            class.is_unsaved |= core::mem::take(&mut fetch.has_moved);
                             self.counters.symbols = self.counters.symbols.wrapping_add(was_of_use.into());
                             class.is_due |= was_of_use && fetch.is_complete();
                         }

@@ -21,7 +21,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use sha2::{Digest, Sha256};
 
-use crate::store::{BLOCK_BYTES, File, Store, Writer};
+use crate::store::{BLOCK_BYTES, End, File, Store, TRIES, Writer};
 use crate::{Error, Result};
 
 const MAGIC: [u8; 4] = *b"DCR1";
@@ -78,8 +78,8 @@ impl Ring {
         let (mut number, mut copies, mut was_enrolled, mut finished) = (0, Vec::<File>::new(), false, 0);
         for block in 0..store.record_blocks() {
             let Some((own, file, is_copy)) = peek(store, block)? else { continue };
-            // An enrolment that is cut short has begun only at the first block.
-            was_enrolled |= block > 0;
+            // An enrolment that is cut short has begun only the first record.
+            was_enrolled |= own > 1 || is_copy;
             finished = if is_copy { finished.max(own) } else { finished };
             if own >= number && read(store, &file)?.is_some() {
                 copies.retain(|_| own == number);
@@ -97,21 +97,27 @@ impl Ring {
     /// Writes the next record and its copy. After a failure it tries other blocks, and never those that are relied on.
     pub fn write(&mut self, store: &mut Store<impl NorFlash>, body: &impl Serialize) -> Result<()> {
         self.number += 1;
-        let len = encoding::size(body);
         for is_copy in [false, true] {
-            let header: Header = (MAGIC, self.number.to_le_bytes(), (len as u16).to_le_bytes(), is_copy);
-            let is_free =
-                |file: &File| !self.relied_on.iter().flat_map(|it| &it.blocks).any(|it| file.blocks.contains(it));
-            let mut places = (0..store.record_blocks()).filter_map(|later| place(store, self.next_block + later, len));
-            let mut file = File { len: 0, ..places.find(is_free).ok_or(Error::NoRoom)? };
-            self.next_block = file.blocks[file.blocks.len() - 1] + 1;
-            let mut sink = Sink { store, writer: Writer::new(&mut file), hasher: Sha256::new(), outcome: Ok(()) };
-            postcard::serialize_with_flavor(&(header, checksum(&header), body), &mut sink)
-                .map_err(|_| Error::NoRoom)?;
-            sink.finish()?;
-            self.relied_on = [core::mem::take(&mut self.relied_on[1]), file];
+            let mut outcome = self.write_one(store, body, is_copy);
+            for _ in 1..TRIES {
+                outcome = outcome.or_else(|_| self.write_one(store, body, is_copy));
+            }
+            self.relied_on = [self.relied_on[1].clone(), outcome?];
         }
         Ok(())
+    }
+
+    fn write_one(&mut self, store: &mut Store<impl NorFlash>, body: &impl Serialize, is_copy: bool) -> Result<File> {
+        let len = encoding::size(body);
+        let header: Header = (MAGIC, self.number.to_le_bytes(), (len as u16).to_le_bytes(), is_copy);
+        let is_free = |file: &File| !self.relied_on.iter().flat_map(|it| &it.blocks).any(|it| file.blocks.contains(it));
+        let mut places = (0..store.record_blocks()).filter_map(|later| place(store, self.next_block + later, len));
+        let mut file = File { len: 0, ..places.find(is_free).ok_or(Error::NoRoom)? };
+        self.next_block = file.blocks[file.blocks.len() - 1] + 1;
+        let writer = Writer::new(&mut file, End::Fixed);
+        let mut sink = Sink { store, writer, hasher: Sha256::new(), outcome: Ok(()) };
+        postcard::serialize_with_flavor(&(header, checksum(&header), body), &mut sink).map_err(|_| Error::NoRoom)?;
+        sink.finish().map(|()| file)
     }
 }
 

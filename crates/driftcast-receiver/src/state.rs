@@ -2,7 +2,7 @@
 
 use alloc::vec::Vec;
 
-use driftcast_base::{ClassName, Uptime};
+use driftcast_base::{ClassName, Uptime, Version};
 use driftcast_format::statement::{
     Checked, FleetId, Head, Heartbeat, Kind, RecentTrust, Release, ReleaseLead, Statement, StatementError,
 };
@@ -168,6 +168,16 @@ impl State {
             }
         }
         Ok(())
+    }
+
+    /// Notes a statement that is rightly signed, and is too long or needs a newer program.
+    pub fn note_unreadable(&mut self, topic: Topic, version: Version) {
+        match topic {
+            Topic::Root => self.classes.iter_mut().for_each(|class| class.note_unreadable(version)),
+            Topic::Class(place) => self.classes[place].note_unreadable(version),
+            // The age then grows, which says enough.
+            Topic::Heartbeat => {}
+        }
     }
 
     /// Works out what the heartbeat says of each class. Call it after an activation too.

@@ -28,18 +28,18 @@ pub struct Status {
     pub trouble: Option<Trouble>,
 }
 
-/// What keeps a receiver from a release, however long it listens.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+/// What keeps a receiver from a release, however long it listens. The gravest is last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message describes it")]
 pub enum Trouble {
     #[error("the release was published without --small, or the list has grown too long")]
     NotSmall,
     #[error("the flash has no room for the release")]
     NoRoom,
-    #[error("the release or the next root is too long for a small device, or needs a newer program")]
-    Unreadable,
     #[error("the release's payloads do not give the bundle that it signs")]
     WrongBytes,
+    #[error("the release or the next root is too long for a small device, or needs a newer program")]
+    Unreadable,
 }
 
 impl<F: NorFlash> Receiver<F> {
@@ -59,7 +59,7 @@ impl<F: NorFlash> Receiver<F> {
             missing_urgent: a.missing_urgent.max(b.missing_urgent),
             is_disputed: a.is_disputed || b.is_disputed,
             lacking_bytes: a.lacking_bytes + b.lacking_bytes,
-            trouble: a.trouble.or(b.trouble),
+            trouble: a.trouble.max(b.trouble),
         })
     }
 
@@ -74,7 +74,7 @@ impl<F: NorFlash> Receiver<F> {
             missing_urgent: class.missing_urgent(),
             is_disputed: class.is_disputed(&self.state.trust),
             lacking_bytes: class.fetches.iter().map(|fetch| fetch.lacking_bytes()).sum(),
-            trouble: class.trouble.or(self.has_unreadable_root.then_some(Trouble::Unreadable)),
+            trouble: class.is_cut_off(&self.state.trust).then_some(Trouble::Unreadable).or(class.trouble),
         }
     }
 

@@ -24,6 +24,9 @@ const RECORD_SHARE: u16 = 6;
 /// How much is read or written at once. It is the page of a serial flash.
 pub const PAGE_BYTES: usize = 256;
 
+/// A write that fails is tried in this many blocks, so that a few worn ones hold nothing up.
+pub const TRIES: usize = 4;
+
 /// Some drivers move only buffers that start at a whole word.
 #[repr(align(4))]
 struct Page([u8; PAGE_BYTES]);
@@ -150,9 +153,9 @@ impl<F: NorFlash> Store<F> {
         range: Range<u32>,
         mut each: impl FnMut(&mut Self, &[u8]) -> Result<()>,
     ) -> Result<()> {
-        let mut page = [0; PAGE_BYTES];
+        let mut page = Page([0; _]);
         for offset in range.clone().step_by(PAGE_BYTES) {
-            let page = &mut page[..PAGE_BYTES.min((range.end - offset) as usize)];
+            let page = &mut page.0[..PAGE_BYTES.min((range.end - offset) as usize)];
             self.read(file, offset, page)?;
             each(self, page)?;
         }
@@ -170,6 +173,18 @@ impl<F: NorFlash> Store<F> {
         Ok(hasher.finalize().into())
     }
 
+    /// Gives a file a fresh block in place of the one in which it ends.
+    fn move_end(&mut self, file: &mut File) -> Result<()> {
+        let block = self.allocate()?;
+        let mut address = u32::from(block) * BLOCK_BYTES;
+        self.pages(file, file.len - file.len % BLOCK_BYTES..file.len, |store, page| {
+            address += page.len() as u32;
+            store.write_at(address - page.len() as u32, page)
+        })?;
+        file.blocks[(file.len / BLOCK_BYTES) as usize] = block;
+        Ok(())
+    }
+
     /// Writes whole words within one block, and reads them back.
     fn write_at(&mut self, address: u32, bytes: &[u8]) -> Result<()> {
         if address.is_multiple_of(BLOCK_BYTES) {
@@ -182,18 +197,30 @@ impl<F: NorFlash> Store<F> {
     }
 }
 
+/// How a writer may treat the block in which a file ends.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum End {
+    /// Nothing has been written behind the file since the block was erased. It is moved only if a write fails.
+    Clean,
+    /// A write behind the file may have been cut short. No word may be written twice, so the block is moved first.
+    Torn,
+    /// It is clean, and may not be moved.
+    Fixed,
+}
+
 /// Adds to the end of a file, and gives it more blocks as it needs them.
 pub struct Writer<'a> {
     /// Its length leaves out what is still in the page.
     file: &'a mut File,
     page: Page,
     filled: usize,
+    end: End,
 }
 
 impl<'a> Writer<'a> {
-    /// The file must end at a whole word, and nothing may have been written after its end since that block was erased.
-    pub fn new(file: &'a mut File) -> Self {
-        Self { file, page: Page([0; _]), filled: 0 }
+    /// The file must end at a whole word.
+    pub fn new(file: &'a mut File, end: End) -> Self {
+        Self { file, page: Page([0; _]), filled: 0, end }
     }
 
     pub fn len(&self) -> u32 {
@@ -234,8 +261,22 @@ impl<'a> Writer<'a> {
         if self.file.len / BLOCK_BYTES == self.file.blocks.len() as u32 {
             self.file.blocks.push(store.allocate()?);
         }
-        let (address, _) = self.file.locate(self.file.len, self.filled)?;
-        store.write_at(address, &self.page.0[..self.filled.next_multiple_of(F::WRITE_SIZE)])?;
+        let mut write = |moves_first: bool| {
+            if moves_first {
+                store.move_end(self.file)?;
+            }
+            let (address, _) = self.file.locate(self.file.len, self.filled)?;
+            store.write_at(address, &self.page.0[..self.filled.next_multiple_of(F::WRITE_SIZE)])
+        };
+        let retries = if self.end == End::Fixed { 0 } else { TRIES - 1 };
+        let mut outcome = write(self.end == End::Torn);
+        for _ in 0..retries {
+            outcome = outcome.or_else(|_| write(true));
+        }
+        outcome?;
+        if self.end == End::Torn {
+            self.end = End::Clean;
+        }
         self.file.len += core::mem::take(&mut self.filled) as u32;
         Ok(())
     }
@@ -247,7 +288,7 @@ pub fn create<F: NorFlash>(
     fill: impl FnOnce(&mut Store<F>, &mut Writer<'_>) -> Result<()>,
 ) -> Result<File> {
     let mut file = File::default();
-    let mut writer = Writer::new(&mut file);
+    let mut writer = Writer::new(&mut file, End::Clean);
     let written = fill(store, &mut writer).and_then(|()| writer.finish(store));
     written.inspect_err(|_| store.release(&file)).map(|()| file)
 }

@@ -44,6 +44,8 @@ pub struct Releases<R = Release> {
     target: Option<R>,
     heard: HeardRecord,
     given_up: Option<GivenUp<R>>,
+    /// The highest version of a release or a root that could not be read. Every release of a root's epoch is above the root.
+    unreadable: Version,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -73,7 +75,13 @@ impl Class {
         Self {
             id: name.id(),
             name,
-            releases: Releases { floor: least, target: None, heard: HeardRecord::default(), given_up: None },
+            releases: Releases {
+                floor: least,
+                target: None,
+                heard: HeardRecord::default(),
+                given_up: None,
+                unreadable: Version::NONE,
+            },
             files: Files::default(),
             fetches: Vec::new(),
             confirmed: None,
@@ -85,11 +93,12 @@ impl Class {
     }
 
     pub fn open(store: &mut Store<impl NorFlash>, saved: SavedClass, trust: &RecentTrust) -> Result<Self> {
-        let SavedClass { name, releases: Releases { floor, target, heard, given_up }, mut files, fetches } = saved;
+        let SavedClass { name, releases: Releases { floor, target, heard, given_up, unreadable }, mut files, fetches } =
+            saved;
         let recall = |statement: &Statement| trust.recall(statement).map_err(|_| Error::LostRecord);
         let [floor, target] = [floor, target].map(|saved| saved.as_ref().map(recall).transpose());
         let given_up = given_up.map(|saved| saved.open(recall)).transpose()?;
-        let releases = Releases { floor: floor?, target: target?, heard, given_up };
+        let releases = Releases { floor: floor?, target: target?, heard, given_up, unreadable };
         let fetches = fetches.into_iter().map(|plan| Fetch::resume(store, plan)).collect::<Result<_>>()?;
         files.failures = files.failures.min(supply::MAX_FAILURES - 1);
         let mut class = Self { releases, files, fetches, ..Self::new(name, None) };
@@ -100,7 +109,7 @@ impl Class {
     }
 
     pub fn to_saved(&self) -> SavedClass {
-        let Releases { floor, target, heard, given_up } = &self.releases;
+        let Releases { floor, target, heard, given_up, unreadable } = &self.releases;
         let [floor, target] = [floor, target].map(|release| release.as_ref().map(|it| it.statement().clone()));
         SavedClass {
             name: self.name.clone(),
@@ -109,6 +118,7 @@ impl Class {
                 target,
                 heard: heard.clone(),
                 given_up: given_up.as_ref().map(GivenUp::to_saved),
+                unreadable: *unreadable,
             },
             files: self.files.clone(),
             fetches: self.fetches.iter().map(|fetch| fetch.plan.clone()).collect(),
@@ -144,6 +154,21 @@ impl Class {
         self.releases.floor.as_ref().map_or(Version::NONE, |floor| floor.version)
     }
 
+    /// The highest version of the floor and the target.
+    fn held_version(&self, trust: &Trust) -> Version {
+        self.target(trust).map_or(self.floor_version(), |target| target.version)
+    }
+
+    pub fn note_unreadable(&mut self, version: Version) {
+        self.is_unsaved |= version > self.releases.unreadable;
+        self.releases.unreadable = version.max(self.releases.unreadable);
+    }
+
+    /// Whether a statement that could not be read is still ahead of the device. It may have revoked anything.
+    pub fn is_cut_off(&self, trust: &Trust) -> bool {
+        self.releases.unreadable > self.held_version(trust).max(Version::new(trust.epoch(), 0))
+    }
+
     /// The highest version that is known to exist.
     pub fn announced(&self) -> Version {
         self.releases.heard.claimed().max(self.floor_version())
@@ -158,8 +183,7 @@ impl Class {
     /// Whether the bundle may be a thief's, may have lost a revocation, or keeps a newer release out.
     pub fn is_disputed(&self, trust: &Trust) -> bool {
         let released = self.releases.heard.released();
-        let is_refused = released.epoch() == trust.epoch()
-            && released > self.target(trust).map_or(self.floor_version(), |target| target.version);
+        let is_refused = released.epoch() == trust.epoch() && released > self.held_version(trust);
         is_refused || self.doubt().is_some() || self.releases.given_up.is_some()
     }
 
@@ -169,21 +193,23 @@ impl Class {
 
     /// Whether an upheld release with these versions is above all that is held, or shows a revocation to be missing.
     pub fn is_news(&self, version: Version, urgent: Version, trust: &Trust) -> bool {
-        let floor = self.releases.floor.as_deref();
-        let shows_revocation = lacks_urgent(floor, version.epoch(), urgent)
-            || floor.is_some_and(|floor| floor.overlooks_version(version, urgent));
-        version > self.target(trust).map_or(self.floor_version(), |target| target.version)
-            || (shows_revocation && Some(urgent) > self.missing_urgent())
+        let Releases { floor, heard, given_up, .. } = &self.releases;
+        let is_lacked = lacks_urgent(floor.as_deref(), version.epoch(), urgent);
+        let is_overlooked = floor.iter().chain(self.target(trust)).any(|held| held.overlooks_version(version, urgent));
+        version > self.held_version(trust)
+            || (is_lacked && Some(urgent) > heard.unreached_urgent(floor.as_deref()))
+            || (is_overlooked && Some(urgent) > given_up.as_ref().map(GivenUp::revocation))
     }
 
     /// What a record must have of the statements that were heard. One is written only if this changes.
     fn knowledge(&self) -> impl PartialEq + use<> {
-        (self.announced(), self.releases.heard.released(), self.missing_urgent(), self.doubt())
+        let given_up = self.releases.given_up.as_ref().map(GivenUp::revocation);
+        (self.announced(), self.releases.heard.released(), self.missing_urgent(), given_up, self.doubt())
     }
 
     pub fn hear_release(&mut self, release: Release, trust: &Trust, now: Uptime) {
         let known = self.knowledge();
-        let is_highest = release.version > self.target(trust).map_or(self.floor_version(), |target| target.version);
+        let is_highest = release.version > self.held_version(trust);
         let Releases { floor, heard, .. } = &mut self.releases;
         heard.hear_release(&release, trust);
         heard.hear_revocation(&release, floor.as_deref(), floor.as_slice());
@@ -193,7 +219,8 @@ impl Class {
             (self.releases.target, self.target_heard, self.trouble) = (Some(release), Some(now), None);
             (self.files.failures, self.is_due, self.is_unsaved) = (0, true, true);
         } else {
-            let passed = floor.as_ref().and_then(|floor| GivenUp::of(floor, &release, trust));
+            let mut held = self.target(trust).into_iter().chain(&self.releases.floor);
+            let passed = held.find_map(|held| GivenUp::of(held, &release, trust));
             self.releases.give_up(passed);
         }
         self.is_unsaved |= self.knowledge() != known;

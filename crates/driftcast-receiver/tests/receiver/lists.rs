@@ -1,13 +1,14 @@
 //! Lists, with every answer held against the issuer's own.
 
 use driftcast_core::Bytes;
+use driftcast_core::statement::ReleaseKey;
 use driftcast_issuer::IssuerError;
 use driftcast_issuer::lists::{Change, Id, List, ListRefusal, Order, Pace, Round};
 use driftcast_receiver::{Doubt, Taken, Trouble, Verdict};
 
 use crate::chip::{BLOCK_BYTES, Chip};
-use crate::support::class;
 use crate::support::station::{RADIO, Station};
+use crate::support::{class, revocation};
 use crate::yard::{CLASS, Gate, Yard};
 
 struct Office {
@@ -136,4 +137,20 @@ fn a_list_that_outgrows_small_devices_is_still_signed_and_they_say_so_until_it_s
     office.change(&ids[19..20], Pace::Routine, true);
     office.deliver();
     assert_eq!([10, 19, 20].map(|place| office.answer(&ids[place])), [Verdict::Listed, Verdict::Clear, Verdict::Clear]);
+}
+
+#[test]
+fn a_gate_that_cannot_follow_the_newest_root_calls_no_id_clear() {
+    let ids = random_ids(&mut fastrand::Rng::with_seed(4), 2);
+    let mut office = Office::new(ids[..1].into());
+    office.deliver();
+    let classes = |n: usize| Vec::from_iter((0..8).map(|m| class(&format!("regional-office-{n}-route-bans-{m}"))));
+    let delegate = Vec::from_iter((0..10).map(|n| ReleaseKey::new(office.yard.rig.key().public(), classes(n))));
+    office.yard.rig.rotate(&driftcast_issuer::Change { delegate, ..revocation() });
+    office.gate.hear(&office.yard.air(120));
+    office.gate.restart();
+    assert_eq!(
+        [office.answer(&ids[0]), office.answer(&ids[1])],
+        [Verdict::Listed, Verdict::CannotTell(Doubt::Unreadable)]
+    );
 }

@@ -1,5 +1,6 @@
 //! The receiver on a strict flash, hearing the real issuer's beam in virtual time.
 
+mod beside_a_daemon;
 mod chip;
 mod delivery;
 mod faults;
@@ -7,4 +8,5 @@ mod lists;
 mod rules;
 #[path = "../../../driftcast-issuer/tests/support/mod.rs"]
 mod support;
+mod worn;
 mod yard;
