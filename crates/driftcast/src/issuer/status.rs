@@ -374,7 +374,13 @@ fn describe_class(report: &ClassReport) -> String {
     };
     let staged = report.rollout.as_ref().map(|staged| rollout::describe_standing(staged, report.retires));
     let secret = if report.is_secret { " (secret)" } else { "" };
-    format!("{}{secret} version {}: {standing}{}", report.class.shown(), report.version, staged.unwrap_or_default())
+    let small = if report.is_small { " (small)" } else { "" };
+    format!(
+        "{}{secret}{small} version {}: {standing}{}",
+        report.class.shown(),
+        report.version,
+        staged.unwrap_or_default()
+    )
 }
 
 pub(super) fn describe_root(root: &RootBody) -> String {
