@@ -179,6 +179,7 @@ def main(program, cleanup):
     # The emulated clock does not keep pace with the real one, so it is set a little ahead.
     board.ask(f"time {int(time.time()) + 2 * LIMIT_S}")
     board.until("status gate", r"age_s: Some\(\d{3,}\)")
+    board.until("status badges", r"age_s: Some.* is_behind: false, missing_urgent: None, is_disputed: false")
     print(board.ask("costs").replace("; ", "\n  "))
 
     air.reach(board, 0)
