@@ -48,6 +48,18 @@ A machine without the bucket does sign urgent releases, with a warning. It has n
 - **It is evicted.** The release counts as rejected, which is the existing state for "this will not become active, so let it hold nothing up".
 - **It has no key, and never had the class.** The class is only relayed, so a gateway fetches checkpoints and does not wait for ever on a revocation. Its status still says `no-key`, since it looks just like a truck whose key was forgotten.
 
+## In the simulator
+
+| Case | C99 in clear | C99 secret | Keys |
+|---|---|---|---|
+| `day-real`, seed 4, six hours | 3.19 s | 3.42 s | 100 evictions, a day old |
+| The same | 3.19 s | 3.73 s | The same, signed as the run begins, so that a beam takes them for a revocation |
+| `sat-late`, seed 1 | 15.8 s | 19.4 s | 300 evictions as the run begins |
+| The same, which is `sat-secret` | 15.8 s | 524 s | 300 evictions, and one more just before each revocation |
+
+The last row is slow because that beam is full: minimum shares for newcomers take nearly all of it. So 11 kB of new keys get their own minimum share of 13%, which is made for ten minutes, and no more.
+The simulator does not charge for the time of decryption.
+
 ## What the reviews on paper changed
 
 - Saved secrets were never to be replaced. A thief of the release key could then have poisoned one for good, so the newest keys now overwrite.
