@@ -51,3 +51,6 @@ Withdrawing the promise was the best on both counts, but promises outrank speed.
 
 With 2 patterns, seed 3's worst routine release took 563 s, which is too near the ten minutes. With 2.35 it took 471. A pattern lasts 25 s, so I chose 2.4, which is a stay of a minute. The old 2.75 had made
 nearly every unlucky truck wait for a second stay.
+
+The fresh seeds 9201 to 9208 then gave 74, 59, 87, 72, 92, 86, 77 and 80 s. The mean is **78**. The worst routine release took 289 to 444 s, and every promise held. The old build was not run on those seeds.
+The capsules that lost are in the commit "Try capsules beside the fountain".

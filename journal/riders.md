@@ -62,6 +62,14 @@ The whole of `day-real`, for three hours on the fresh seeds 9101 to 9108, has a 
 Those figures are for an issuer whose `--mtu` is the beam's 340. The default is 200, and symbols then have 168 bytes. Only one fits a frame, a shard was longer than that, and so nothing ever rode.
 The beam now also tries shards as short as each carrier's frames, and takes the size that brings the most bytes a second.
 
+| `bench/beam_day.py`, means of seeds 9101 to 9108 | C75 |
+|---|---|
+| `--issuer-mtu 200`, before | 3.67 |
+| **The same, with shorter shards** | **3.47** |
+| The beam's own 340 | 3.25 |
+
+So the defaults get about half of the gain. A revocation of 530 bytes is four such shards of 133, and each takes a frame that is cut for 168.
+
 ## What junk costs
 
 By the `junk_cost` example, in a test build on a busy machine, a signature check took 40 µs. A false rider took 11 µs of a listener that wanted its carrier. It took 24 µs of one that had a carrier of 128 KB,

@@ -54,9 +54,20 @@ The second would take the capsules from every quiet list of that size, such as `
 Its figure includes a smaller change: a payload's first anchor now covers the next cycle, where it covered one that was never sent. A busy stream's payload lasts two cycles, and the second had only one anchor.
 Starting at an aligned leaf also saved 45 bytes of each anchor, but 200 blind senders then repeated each other in nearly half of their frames, so that is gone.
 
+| With 300 KB, on seeds 9101 to 9108 | C99 | Mean |
+|---|---|---|
+| Before | 150, 117, 110, 102, 141, 111, 136, 113 | 122 |
+| Now | 110, 95, 85, 95, 93, 95, 85, 94 | **94** |
+
+Seed 1 takes 98 s. The target of 90 is missed, for two causes that traces show. The slowest trucks lack all 24.7 KB of the two hours, which is 61 s of full frames at 10% loss. Each release needs its own statement and anchor, and each goes out about
+twice, which takes 18% of the beam. Dropping the quick repeat loses more symbols instead. It gave 96 s against 99, in the trial with the checkpoint in the stream. And a stay in the first half hour still brings only a fifth of what a later one does, which is the price of the newcomers' ten minutes.
+The full 1 MB was not run again. `sat-5min` and `sat-1min` now have means of 4.9 and 17.8 s.
+
 ## Shards that add up across releases were not built
 
 A truck that lacks 4 KB listens for 11 s, and with a release each minute it must sometimes start again. The plain lane's symbols do add up, so I tried that alone. On four seeds of `sat-1min` with 50 trucks it gave a C99 of 18.0
 against 17.4, and a median of 6.8 against 5.2. By arithmetic, shards that added up would give about 14.
 
 They would need the solver for bands of columns, with each release's statement as a further unknown, and every false shard would run it. A faster stream outgrows a capsule within minutes, and goes by the plain lane anyway.
+
+For `sat-10s` they would save the anchors, proofs and repeated statements, which is a computed 14%. They would not have mended the failure with 300 KB, and a truck could keep none of a minute's unchecked shards on its disk.
