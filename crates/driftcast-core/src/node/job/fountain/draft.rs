@@ -22,7 +22,7 @@ const TABLE_PATTERNS: usize = 2;
 const LEAST_TABLE_LEAVES: usize = 2;
 const MOST_TABLE_LEAVES: usize = 5;
 /// A listener that lacks all the urgent entries has them after about this many patterns, or a stay of a minute at 4 kbit/s.
-const URGENT_PATTERNS: f64 = 100.0;
+const URGENT_PATTERNS: f64 = 2.4;
 /// That allows for chance in what is lost, which grows with the square root of the number of symbols.
 const URGENT_DEVIATIONS: f64 = 3.0;
 /// A revocation of this age counts half, as many listeners have it. Its weight then falls with the fourth power of its age.

@@ -7,7 +7,6 @@ use super::demand::{self, Demand, Terms};
 use super::fountain::{FountainShape, LONGEST_GAP_US, OnAir};
 use super::item::Item;
 use super::ranking::{self, MOST_MIN_SHARES, Wish, raise};
-use super::shards::Offer;
 use super::unit::{BACKLOG, Group, Lack, Need, ROOM_S, Rank, Unit, Waiting};
 use super::urgency::{HOUR_S, NEWS_S, Urgency};
 use crate::node::job::fountain::LEAST_ENTRIES;
@@ -46,14 +45,12 @@ pub fn min_shares(
         return plain;
     }
     let item = Item { is_fast: true, ..Item::of(takeover.on_air.description.statement(), Traffic::Ordinary) };
-    let capsules = takeover.capsules(view, &demand.items);
-    let min_shares = takeover.min_shares(ranking::all_fit(&demand.units, demand.items.len()), &capsules);
+    let min_shares = takeover.min_shares(ranking::all_fit(&demand.units, demand.items.len()));
     // Few listeners need its changes in their own lanes.
     let few = |group| Group { lack: Lack::Backlog, is_typical: false, ..group };
     let served = takeover.served.iter().map(|it| Unit::of(few(it.group), it.need));
     demand.units = served.chain(takeover.unserved).collect();
     demand.items.push(item);
-    demand.items.extend(capsules);
     min_shares
 }
 
@@ -163,25 +160,11 @@ impl<'a> Takeover<'a> {
         suits.then_some(Self { on_air, config, urgency, releases, served, unserved, waiting, kept, rank, place })
     }
 
-    /// The capsules of the recent revocations that the fountain has, each with the share that it would like.
-    fn capsules(&self, view: View<'_>, items: &[Item]) -> Vec<Item> {
-        let capsule = |carried: &Carried<'_>| {
-            let (plain, age_s) = (&items[carried.item?], self.urgency.urgent_age_s(carried.release));
-            let lackers = (1.0 + (age_s / RECENT_S).powi(4)).recip();
-            let offer =
-                carried.entry.filter(|_| lackers > 0.3).and_then(|_| Offer::of(view, carried.release, self.config))?;
-            let bytes = demand::typical_bytes(carried.release);
-            let share = lackers * offer.sure_s(bytes, 2.3, self.config) / 60.0;
-            (bytes <= offer.reach_bytes()).then(|| plain.as_capsule(offer, share))
-        };
-        self.releases.iter().filter_map(capsule).collect()
-    }
-
     /// `all_fit` says whether every unit is promised its minimum shares.
-    fn min_shares(&self, all_fit: bool, capsules: &[Item]) -> Vec<f64> {
+    fn min_shares(&self, all_fit: bool) -> Vec<f64> {
         let with = |own: &[Unit], is_counted: &dyn Fn(&&Unit) -> bool| {
             let units = Vec::from_iter(self.unserved.iter().filter(is_counted).chain(own).cloned());
-            ranking::min_shares(&units, self.waiting, self.place + 1 + capsules.len())
+            ranking::min_shares(&units, self.waiting, self.place + 1)
         };
         let group = Group { lack: Lack::News, is_pressing: true, ..BACKLOG };
         let rounds = Need { opening_s: self.on_air.round_s(self.config), ..self.need(0.0) };
@@ -207,9 +190,6 @@ impl<'a> Takeover<'a> {
         };
         let mut min_shares = with(&own, &is_promised);
         let limit = if goes_first { MOST_WITH_HASTE } else { MOST_BESIDE_URGENT };
-        let wish = (self.place + 1..).zip(capsules.iter().map(|it| it.share)).collect();
-        let most = (min_shares.iter().sum::<f64>() + 0.4).min(limit);
-        raise(&mut min_shares, &wish, most);
         // What the promised minimum shares leave goes to haste, and then to the lanes of revocations.
         if goes_first {
             let hastes = HASTES.map(|(age_s, haste)| haste * self.airtime_s(Lacked { age_s, ..LATEST }));
