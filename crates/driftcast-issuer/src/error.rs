@@ -97,11 +97,12 @@ pub enum IssuerError {
     )]
     TooLargeForSmall(ClassName, u64),
     #[error(
-        "the new root could have {1} bytes, and the small devices that take {0} can follow one of only {limit}. Give it fewer \
-         keys, approvers or delegated classes, or first end that class's mark for small devices",
-        limit = driftcast_format::statement::RecentTrust::KEPT_BYTES
+        "the new root could have {bytes} bytes, and lists {names} class names. The small devices that take {class} can follow \
+         at most {} bytes and {} names. Give it fewer keys, approvers or delegated classes, or first end that class's mark",
+        driftcast_format::statement::RecentTrust::KEPT_BYTES,
+        driftcast_format::statement::RecentTrust::KEPT_NAMES
     )]
-    RootTooLongForSmall(ClassName, usize),
+    RootTooLongForSmall { class: ClassName, bytes: usize, names: usize },
     #[error("a fleet has at most {MAX_CLASSES} classes, so {0} cannot be added")]
     TooManyClasses(ClassName),
     #[error(

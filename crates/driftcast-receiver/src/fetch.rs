@@ -8,22 +8,21 @@
 //! row = sum[T]  the coefficients of the unknowns before its own  checksum[4]  padding to a whole word
 //! ```
 
-use alloc::collections::VecDeque;
 use alloc::vec;
 use alloc::vec::Vec;
+use core::cell::RefCell;
 
 use driftcast_base::hash;
-use driftcast_format::payload::{self, Branch, Node, PayloadSpec, ProofChecker, ProofError, ROOT_PLACE};
+use driftcast_format::payload::{self, Branch, PayloadSpec, ProofChecker, ProofError, ROOT_PLACE};
 use embedded_storage::nor_flash::NorFlash;
 use serde::{Deserialize, Serialize};
 
 use crate::field::Multiples;
+use crate::nodes::Nodes;
 use crate::store::{self, BLOCK_BYTES, Bits, End, File, Store, Writer};
 use crate::{Error, Result};
 
 const CHECKSUM_BYTES: usize = 4;
-/// This many nodes of anchors are remembered, which is those of about the last ten.
-const KEPT_NODES: usize = 128;
 
 /// The part of a fetch that a record saves. How many rows it has shows in the flash.
 #[derive(Clone, Serialize, Deserialize)]
@@ -48,8 +47,7 @@ pub struct Fetch {
     /// Whether a block of the rows has been replaced, which a record must then say.
     pub has_moved: bool,
     used_leaves: Bits,
-    /// With their places, newest first.
-    nodes: VecDeque<(u16, Node)>,
+    pub nodes: Nodes,
 }
 
 impl Fetch {
@@ -97,7 +95,7 @@ impl Fetch {
             may_be_torn: false,
             has_moved: false,
             used_leaves: Bits::below(geometry.leaves() as usize),
-            nodes: VecDeque::new(),
+            nodes: Nodes::default(),
             plan,
         }
     }
@@ -110,22 +108,20 @@ impl Fetch {
         ((self.unknowns - self.row_count) * self.symbol_bytes) as u32
     }
 
-    /// Checks a branch against the signed root, or the nodes of a recent anchor. An anchor's own nodes are remembered.
-    pub fn check(&mut self, branch: &Branch<'_>) -> core::result::Result<(), ProofError> {
-        let mut checker = ProofChecker::new(&self.plan.spec);
-        let proved = checker.check(branch, |place| self.node(place))?;
+    /// Checks a branch against the signed root, or the nodes of an anchor. An anchor's own nodes are remembered.
+    pub fn check(
+        &mut self,
+        store: &mut Store<impl NorFlash>,
+        branch: &Branch<'_>,
+    ) -> core::result::Result<(), ProofError> {
+        let (mut checker, root, store) = (ProofChecker::new(&self.plan.spec), self.plan.spec.root, RefCell::new(store));
+        let trusted =
+            |place| if place == ROOT_PLACE { Some(root) } else { self.nodes.get(&mut store.borrow_mut(), place) };
+        let (proved, store) = (checker.check(branch, trusted)?, store.into_inner());
         for (place, node) in proved.iter().rev().filter(|_| !branch.has_symbols) {
-            if self.node(*place).is_none() {
-                self.nodes.truncate(KEPT_NODES - 1);
-                self.nodes.push_front((*place as u16, *node));
-            }
+            self.nodes.add(store, *place, *node);
         }
         Ok(())
-    }
-
-    fn node(&self, place: u32) -> Option<Node> {
-        let kept = || self.nodes.iter().find(|(own, _)| u32::from(*own) == place).map(|(_, node)| *node);
-        if place == ROOT_PLACE { Some(self.plan.spec.root) } else { kept() }
     }
 
     /// Makes a row of a verified symbol, and says whether it was of use. `log` is the class's.
@@ -161,6 +157,7 @@ impl Fetch {
         (self.may_be_torn, self.has_moved) = (written.is_err(), self.has_moved || self.plan.rows.blocks != blocks);
         written.inspect_err(|_| self.plan.rows.len = offset)?;
         self.row_count += 1;
+        self.nodes.note_useful_symbol();
         Ok(true)
     }
 

@@ -34,6 +34,7 @@ mod class;
 mod fetch;
 mod field;
 mod lookup;
+mod nodes;
 mod rebuild;
 mod receiver;
 mod record;

@@ -130,7 +130,7 @@ impl<F: NorFlash> Receiver<F> {
         let mut lack = Some(Lack::Release);
         for class in &mut self.state.classes {
             for fetch in class.fetches.iter_mut().filter(|fetch| fetch.plan.spec.id.tag() == tag) {
-                match fetch.check(branch) {
+                match fetch.check(&mut self.store, branch) {
                     Err(ProofError::Unanchored) => lack = Some(Lack::Anchor),
                     Err(ProofError::Forged | ProofError::Malformed) => {
                         self.counters.forgeries = self.counters.forgeries.wrapping_add(1);

@@ -54,6 +54,10 @@ impl Bits {
         Self(vec![0; limit.div_ceil(8)])
     }
 
+    pub fn has(&self, number: usize) -> bool {
+        self.0.get(number / 8).is_some_and(|byte| byte >> (number % 8) & 1 == 1)
+    }
+
     /// Puts a number in or takes it out, and says whether that changed the set.
     pub fn set(&mut self, number: usize, is_in: bool) -> bool {
         let Some(byte) = self.0.get_mut(number / 8) else { return false };
@@ -183,6 +187,13 @@ impl<F: NorFlash> Store<F> {
         })?;
         file.blocks[(file.len / BLOCK_BYTES) as usize] = block;
         Ok(())
+    }
+
+    /// Writes a few bytes at a word of a block, and pads them to whole words. Writing at its start erases the block first.
+    pub fn write_slot(&mut self, block: u16, offset: u32, bytes: &[u8]) -> Result<()> {
+        let mut page = Page([0; _]);
+        page.0[..bytes.len()].copy_from_slice(bytes);
+        self.write_at(u32::from(block) * BLOCK_BYTES + offset, &page.0[..bytes.len().next_multiple_of(F::WRITE_SIZE)])
     }
 
     /// Writes whole words within one block, and reads them back.

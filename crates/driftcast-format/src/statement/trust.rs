@@ -125,9 +125,13 @@ impl Trust {
         Ok(Self { fleet, bodies: vec![body], statements: vec![statement], listed: Vec::new() })
     }
 
-    /// Forgets the oldest roots, until the rest take at most `max_bytes` or only the newest is left.
-    pub(super) fn shorten(&mut self, max_bytes: usize) {
-        while self.statements.len() > 1 && self.statements.iter().map(Statement::len_bytes).sum::<usize>() > max_bytes {
+    /// Forgets the oldest roots, until the rest are within both limits or only the newest is left.
+    pub(super) fn shorten(&mut self, max_bytes: usize, max_names: usize) {
+        while self.statements.len() > 1
+            && (self.statements.iter().map(Statement::len_bytes).sum::<usize>() > max_bytes
+                || self.bodies.iter().flat_map(|root| &root.release_keys).map(|it| it.classes.len()).sum::<usize>()
+                    > max_names)
+        {
             self.bodies.remove(0);
             self.statements.remove(0);
         }

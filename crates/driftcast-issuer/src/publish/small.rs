@@ -55,5 +55,7 @@ pub(crate) fn check_root(ledger: &Ledger, next: &RootBody) -> Result<()> {
     let signers = old_keys.len() + next.root_keys.iter().filter(|key| !old_keys.contains(key)).count();
     let body_bytes = encoding::size(&draft) + draft.fields().len() + signers * ENDORSEMENT_BYTES;
     let bytes = HEAD_BYTES + body_bytes + body_bytes / LINKED_SHARE;
-    if bytes > RecentTrust::KEPT_BYTES { Err(IssuerError::RootTooLongForSmall(class.clone(), bytes)) } else { Ok(()) }
+    let names = next.release_keys.iter().map(|key| key.classes.len()).sum();
+    let fits = bytes <= RecentTrust::KEPT_BYTES && names <= RecentTrust::KEPT_NAMES;
+    if fits { Ok(()) } else { Err(IssuerError::RootTooLongForSmall { class: class.clone(), bytes, names }) }
 }

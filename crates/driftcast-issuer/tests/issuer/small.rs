@@ -60,6 +60,6 @@ fn a_root_is_refused_before_it_is_too_long_for_small_devices() {
         let proposal = rig.issuer.propose(&change, &[], rig.tick(), &mut || rig.secret());
         proposal.map(|it| longest = rig.issuer.accept(&it).unwrap().trust.roots().last().unwrap().len_bytes()).err()
     });
-    assert!(matches!(refusal, Some(IssuerError::RootTooLongForSmall(..))), "{refusal:?}");
+    assert!(matches!(refusal, Some(IssuerError::RootTooLongForSmall { .. })), "{refusal:?}");
     assert!((2200..=RecentTrust::KEPT_BYTES).contains(&longest), "{longest}");
 }

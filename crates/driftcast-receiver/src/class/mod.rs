@@ -127,7 +127,7 @@ impl Class {
 
     pub fn files(&self) -> impl Iterator<Item = &File> {
         let Files { bundle, log, checkpoint, .. } = &self.files;
-        let rows = self.fetches.iter().map(|fetch| &fetch.plan.rows);
+        let rows = self.fetches.iter().flat_map(|fetch| fetch.nodes.file().into_iter().chain([&fetch.plan.rows]));
         bundle.iter().chain([log]).chain(checkpoint.iter().map(|(_, file)| file)).chain(rows)
     }
 

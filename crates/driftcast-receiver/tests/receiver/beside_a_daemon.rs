@@ -30,12 +30,12 @@ fn frames_among_replays(replays: usize, recorded_s: u64) -> [Option<usize>; 2] {
 }
 
 /// As above, but the relay replays only the anchors, and junk that names the payload.
-fn frames_among_anchors(anchors: usize, junk: usize) -> [Option<usize>; 2] {
+fn frames_among_anchors(recorded_s: u64, anchors: usize, junk: usize) -> [Option<usize>; 2] {
     let (mut yard, bundle, mut rng) = (Yard::new(1), noise(1, 50_000), fastrand::Rng::with_seed(1));
     let (mut gate, mut daemon) = (yard.gate(), Station::device(&yard.rig.trust()));
     let link = daemon.node.add_link(daemon.now, BEAM.link(1));
     yard.publish(&bundle, true);
-    let (recorded, mut needed) = (yard.air(100), [None; 2]);
+    let (recorded, mut needed) = (yard.air(recorded_s), [None; 2]);
     let of_kind = |symbols: bool| {
         let is_wanted = |sent: &&Sent| matches!(Framed::take(&mut &sent.1[..]), Some(Framed::Branch { branch, .. }) if branch.has_symbols == symbols);
         let mut frames = Vec::from_iter(recorded.iter().filter(is_wanted).map(|sent| sent.1.clone()));
@@ -69,12 +69,7 @@ fn frames_among_anchors(anchors: usize, junk: usize) -> [Option<usize>; 2] {
 
 #[test]
 fn replays_at_fifty_to_one_stall_no_receiver() {
-    let runs = [
-        frames_among_replays(50, 100),
-        frames_among_anchors(20, 0),
-        frames_among_anchors(0, 50),
-        frames_among_anchors(20, 30),
-    ];
+    let runs = [frames_among_replays(50, 100), frames_among_anchors(1800, 20, 30), frames_among_anchors(500, 25, 25)];
     assert!(runs.iter().all(|[own, daemons]| own.is_some_and(|own| own <= 2 * daemons.unwrap())), "{runs:?}");
 }
 

@@ -141,10 +141,16 @@ fn a_list_that_outgrows_small_devices_is_still_signed_and_they_say_so_until_it_s
 
 #[test]
 fn a_gate_that_cannot_follow_the_newest_root_calls_no_id_clear() {
+    cannot_follow(8, "regional-office-route-bans");
+    cannot_follow(13, "a");
+}
+
+/// A root that revokes a key also gives ten delegates so many classes each, which makes too many bytes or too many names.
+fn cannot_follow(count: usize, stem: &str) {
     let ids = random_ids(&mut fastrand::Rng::with_seed(4), 2);
     let mut office = Office::new(ids[..1].into());
     office.deliver();
-    let classes = |n: usize| Vec::from_iter((0..8).map(|m| class(&format!("regional-office-{n}-route-bans-{m}"))));
+    let classes = |n: usize| Vec::from_iter((0..count).map(|m| class(&format!("{stem}{n}-{m}"))));
     let delegate = Vec::from_iter((0..10).map(|n| ReleaseKey::new(office.yard.rig.key().public(), classes(n))));
     office.yard.rig.rotate(&driftcast_issuer::Change { delegate, ..revocation() });
     office.gate.hear(&office.yard.air(120));
