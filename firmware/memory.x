@@ -2,8 +2,8 @@
 MEMORY
 {
   FLASH : ORIGIN = 0x00000000, LENGTH = 192000
-  STACK : ORIGIN = 0x20000000, LENGTH = 21K
-  RAM : ORIGIN = 0x20005400, LENGTH = 41K
+  STACK : ORIGIN = 0x20000000, LENGTH = 19K
+  RAM : ORIGIN = 0x20004c00, LENGTH = 44544
 }
 
 /* The stack lies below the data, so that it faults if it overflows. */

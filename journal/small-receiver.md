@@ -31,10 +31,10 @@ Each form below is one that 0.2.0 already reads, so the mark is an optional fiel
 | Choice | Instead of | Reason, by arithmetic unless it has a figure |
 |---|---|---|
 | The linear code for every payload | RaptorQ for tiny checkpoints and sealed segments | One decoder |
-| A stored checkpoint | zstd, LZMA or PPMd | Their windows and models take 64 kB or more. It doubles the frames for hexadecimal text: 451 against 229 |
+| A stored checkpoint | zstd, LZMA or PPMd | Their windows and models take 64 kB or more. It doubles the frames for hexadecimal text: 453 against 229 |
 | Form 7 with stored columns and no fixes | Form 3 with stored literals, the first idea | Form 3's model of steps alone takes 16 kB. Form 7 is three varints for each edit |
 | A checkpoint apart from one segment of 16 kB at most | The checkpoint in front of the stream | 128 kB in one payload is 780 unknowns, whose rows take 435 kB of flash and eight times the work |
-| No capsule, rider or fountain on a beam | Teaching them to the receiver | 5 kB of code are left. This and the plainer patch cost 17.6 frames against 8.8 for 20 ids |
+| No capsule, rider or fountain on a beam | Teaching them to the receiver | 5 kB of code are left. This and the plainer patch cost 15.5 frames against 9.1 for 20 ids |
 
 The last was not optional. With capsules on the beam, a revocation of 20 ids did not reach the receiver in two minutes, while the daemon beside it got it: the capsule
 takes nearly all of the plain lane's share.
@@ -86,16 +86,17 @@ These were not measured one by one. The largest single item was the unrolled SHA
 | | Aim | Measured |
 |---|---|---|
 | Code | 192 kB | 187 kB, after the fixes below |
-| RAM | 64 kB | 63 kB reserved; 17 kB of stack and 29 kB of heap used |
-| Frames, over a daemon's for the same class | 1.15 | 1.00 for 50 kB, 1.00 for one id, 1.02 for 20 and 1.00 for 100, as means of 20 runs. The worst single run was 1.47, for 20 ids |
-| Frames, over a daemon's for a class without the mark | | 2.0, 1.2, 2.0 and 2.7 |
+| RAM | 64 kB | 64 kB reserved; 17 kB of stack and 29 kB of heap used, or 39 kB with roots of the greatest length |
+| Frames, over a daemon's for the same class | 1.15 | 1.01 for 50 kB, and 1.00 for 1, 20 and 100 ids, as means of 20 runs. The worst single run was 1.04. With an earlier scheduler of the beam, one was 1.47 |
+| Frames, over a daemon's for a class without the mark | | 2.0, 1.2, 1.7 and 2.6 |
 
 A dropped symbol is one known cause of a worse run, since the next may be a cycle away. The worst run was not traced.
 
 The first tests found one wrong guess: a beam sends no symbol for an empty bundle, so the receiver waited for ever for a checkpoint of one byte.
 
-A model that had written none of it then found [a wrong "clear"](bugs/small-receiver-cleared-ids-behind-an-unreadable-root.md), [a forgotten rival](bugs/small-receiver-forgot-a-rival-revocation.md)
-and [a stall at a worn block](bugs/one-worn-block-stopped-a-small-receiver.md). All three lay in the receiver's own code, between the shared rules.
+A model that had written none of it then found [a wrong "clear"](bugs/small-receiver-cleared-ids-behind-an-unreadable-root.md), [a forgotten rival](bugs/small-receiver-forgot-a-rival-revocation.md),
+stalls [at a worn block](bugs/one-worn-block-stopped-a-small-receiver.md) and [under replayed anchors](bugs/replayed-anchors-stalled-a-small-receiver.md), and
+[a heap that long roots exhausted](bugs/long-roots-exhausted-a-small-receivers-heap.md). None lay in a shared rule.
 
 ## Left undone
 

@@ -9,7 +9,7 @@ use embedded_alloc::LlffHeap;
 
 use crate::board;
 
-const HEAP_BYTES: usize = 40 * 1024;
+const HEAP_BYTES: usize = 43 * 1024;
 /// With `-icount shift=0`, QEMU takes a nanosecond for each instruction.
 const INSTRUCTIONS_PER_TICK: u64 = 40;
 

@@ -44,6 +44,10 @@ impl Nodes {
         self.stored.as_ref().map(|stored| &stored.file)
     }
 
+    pub fn forget_recent(&mut self) {
+        self.recent = VecDeque::new();
+    }
+
     pub fn note_useful_symbol(&mut self) {
         self.unused = 0;
     }

@@ -108,6 +108,12 @@ impl<F: NorFlash> Receiver<F> {
                 Outcome::TooLong(topic, version) => self.state.note_unreadable(topic, version),
                 // Other statements may have been accepted while its pieces came in.
                 Outcome::Whole(topic, statement) if self.state.news_in(&statement.head()) == Some(topic) => {
+                    if topic == Topic::Root {
+                        // Checking a root takes the most memory, and these will soon come again.
+                        (self.waiting, self.state.heartbeat) = Default::default();
+                        let fetches = self.state.classes.iter_mut().flat_map(|class| &mut class.fetches);
+                        fetches.for_each(|fetch| fetch.nodes.forget_recent());
+                    }
                     match self.state.accept(topic, &statement, now) {
                         Ok(()) if topic == Topic::Root => self.admission = Admission::default(),
                         Err(error) if error.needs_upgrade() => {

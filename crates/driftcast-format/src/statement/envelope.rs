@@ -287,7 +287,7 @@ impl Statement {
     /// What was cut into the pieces.
     pub fn body(&self) -> Vec<u8> {
         let later = self.pieces[1..].iter().filter_map(|piece| split_piece(piece)).map(|(_, chunk)| chunk);
-        core::iter::once(self.head().chunk).chain(later).flatten().copied().collect()
+        Vec::from_iter(core::iter::once(self.head().chunk).chain(later)).concat()
     }
 }
 
