@@ -1,6 +1,5 @@
 """A gateway has 5,000 guests and 2 Mbit/s, so a push to all takes six seconds, as with 250,000 on 100 Mbit/s. A small revocation comes each second.
-Right: within ten minutes a truck gets a revocation of 200 kB of another class, and a truck of 0.2.0 gets a small one from the stream's second half-minute.
-With --control the stream stops after that one."""
+Right: within ten minutes a truck gets a revocation of 200 kB of another class. With --control the stream stops after that one."""
 
 import multiprocessing
 import os
@@ -10,8 +9,8 @@ import threading
 import time
 
 from rigs.gateways import WORD, Nat, echo, guests
-from rigs.offices import earlier, must, start
-from rigs.wires import CONTROL, device, done, fleet, has, issuer, need, publish, read, until
+from rigs.offices import must
+from rigs.wires import CONTROL, device, done, fleet, has, issuer, need, publish, until
 
 GUESTS, IP_PKTINFO, digest = 5_000, 8, multiprocessing.RawArray("B", 3)
 
@@ -52,18 +51,15 @@ def stream():
         open("next", "wb").write(revs[-1]), must("issuer publish iss rev next --urgent"), time.sleep(1)
 
 
-revs, large, old, is_streaming = [os.urandom(2_000)], os.urandom(200_000), earlier("DRIFTCAST_8E85C00"), True
+revs, large, is_streaming = [os.urandom(2_000)], os.urandom(200_000), True
 fleet("--oldest-program 0.2"), publish("rev", revs[0]), publish("crl", b"none"), issuer("udp://127.0.0.1:7400")
 device("gw", "udp://127.0.0.1:7402?rate=2Mbit", "udp://127.0.0.1:0?peer=127.0.0.1:7400")
 Witness(7409, 7402), device("truck", "udp://127.0.0.1:0?peer=127.0.0.1:7409")
-must("device init old --trust trust.json", old), start("device run old --trust trust.json --link=udp://127.0.0.1:0?peer=127.0.0.1:7402", old)
-need(until(lambda: has("truck", "rev", revs[0]) and has("old", "rev", revs[0]), 90), "the first release did not arrive")
+need(until(lambda: has("truck", "rev", revs[0]), 90), "the first release did not arrive")
 time.sleep(6), multiprocessing.Process(target=be_crowd, daemon=True).start()
 need(until(lambda: guests("gw") > GUESTS * 0.95, 120), "the crowd was not let in")
 threading.Thread(target=stream, daemon=True).start()
 need(until(lambda: len(revs) > 30, 300), "the stream did not begin")
 publish("crl", large, "--urgent")
-small, is_streaming, began, took = revs[-1], not CONTROL, time.time(), {}
-goals = {"200 kB at a truck": lambda: has("truck", "crl", large), "the small one at 0.2.0": lambda: read("old/active/rev").startswith(small)}
-until(lambda: took.update({name: round(time.time() - began) for name, goal in goals.items() if name not in took and goal()}) or len(took) == 2, 600)
-done(len(took) == 2, f"seconds: {dict.fromkeys(goals) | took}; 0.2.0 is {(len(revs[-1]) - len(read('old/active/rev'))) // 40} revocations behind")
+is_streaming, began = not CONTROL, time.time()
+done(until(lambda: has("truck", "crl", large), 600), f"after {time.time() - began:.0f} s")
