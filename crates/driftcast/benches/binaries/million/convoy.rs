@@ -109,8 +109,9 @@ impl Convoy {
         }
         let straggler = FIRST_HOST + self.witness.tally.straggler.load(Relaxed);
         if self.lane.hosts.contains(&straggler) {
+            let (truck, alarm) = &self.trucks[(straggler - self.lane.hosts.start) as usize];
+            println!("    a straggler: {truck}; acts in {} s", alarm.since(self.clock.now().uptime) / 1_000_000);
             self.witness.tally.straggler.store(0, Relaxed);
-            println!("    a straggler: {}", self.trucks[(straggler - self.lane.hosts.start) as usize].0);
         }
         let (mut has_emptied, mut counts) = (true, census::Counts::default());
         for place in self.watch.readable() {

@@ -125,9 +125,9 @@ impl Goal {
         self.times_s.iter().map(Vec::len).sum::<usize>() as f64 / self.trucks() as f64
     }
 
-    /// A light truck that has yet to reach it.
-    pub fn straggler(&self) -> Option<u32> {
-        (self.first_light..self.lacked.len() as u32).find(|truck| self.lacked[*truck as usize] != 0)
+    /// The light trucks that have yet to reach it.
+    pub fn stragglers(&self) -> impl Iterator<Item = u32> {
+        (self.first_light..self.lacked.len() as u32).filter(|truck| self.lacked[*truck as usize] != 0)
     }
 
     pub fn trucks(&self) -> usize {
