@@ -144,7 +144,7 @@ impl Flight {
 
     /// When the pace allows the next ask.
     pub fn ready_at(&self, is_urgent: bool) -> Uptime {
-        if is_urgent && !self.awaited().any(|open| open.kind == Kind::Urgent) { Uptime(0) } else { self.next_ask_at }
+        if is_urgent && !self.awaited().any(|open| open.kind.is_urgent) { Uptime(0) } else { self.next_ask_at }
     }
 
     /// An ask is made only once a part of the window is free, so half of that part is added.
@@ -170,8 +170,7 @@ impl Flight {
             self.window.restart(now, 0);
         }
         let first_bytes = URGENT_FRAMES * (self.config.mtu + self.config.frame_overhead) as u64;
-        let passing_bytes =
-            if is_urgent && !self.awaited().any(|open| open.kind == Kind::Urgent) { first_bytes } else { 0 };
+        let passing_bytes = if is_urgent && !self.awaited().any(|open| open.kind.is_urgent) { first_bytes } else { 0 };
         // After a silence, one short ask at a time finds out what has become of the others.
         let most_bytes = match self.open.iter().any(|open| open.is_overdue) || self.failures.0 > 1 {
             true if self.bytes > 0 && passing_bytes == 0 => 0,

@@ -32,8 +32,8 @@ pub enum Draw {
         first: u32,
         /// How long to wait before asking for the payload again.
         pause_ms: u16,
-        /// Whether there is no room for any such transfer. The pause then holds for each payload that is not urgent, and is
-        /// as [brief](Ask::BRIEF_KB) or as long as this one.
+        /// Whether there is no room for any such transfer. The pause then holds for each payload that is as urgent
+        /// and as [brief](Ask::BRIEF_KB) as this one.
         is_busy: bool,
     },
     /// The stock does not have the payload, and it is not on its way.
