@@ -125,6 +125,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 
 - [A gateway's idle guests are rows](gateway-rows.md)
 - [A gateway keeps no state for a transfer](stateless-transfers.md)
+- [The whole job at once](the-whole-job.md)
 - [Each guest is pushed what it lacks, from a chronicle](pushes-from-a-chronicle.md)
 - [Pacing a drawer](pacing-a-drawer.md)
 - [A truck is sent only the classes that it takes](only-the-classes-taken.md)

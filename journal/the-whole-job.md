@@ -59,7 +59,7 @@ A second run had 250,000 trucks and uplinks of 2.5 Gbit/s, which is a truck's sh
 **The limit** is 0.2 s to sign, half of one pass through the trucks, a second until a lost push is repeated, and 0.1 s for that to arrive. A pass takes 0.5 s at the kernel's 6.4 µs for each of 156,000 rows on two cores.
 A machine leaves another's change alone for 3 s, which the lost id must add.
 
-**Where the time goes.** The gateway had each id within 0.1 s of the first truck, so the first row is the issuer's. That is 0.2 to 2.4 s, and varies most: each release needs a stamp, and ids that follow closely wait a second and share one.
+**Where the time goes.** The first truck had each id within 0.1 s of the gateway, so the first row is the issuer's. That is 0.2 to 2.4 s, and varies most: each release needs a stamp, and ids that follow closely wait a second and share one.
 From there to 99% is 1.3 to 3.0 s. It is longest when several lists change within a second, since a truck is pushed to once a second, and each pass then follows the last at once.
 
 **Why the last were last.** Before the losses, the tail fits trucks that lost three pushes in a row. Afterwards it fits the few that had moved to the doomed gateway after losing two polls, and were then stranded too. Neither was traced truck by truck.
@@ -72,11 +72,11 @@ At that rate all would have it after a computed 11 minutes, against a target of 
 
 | Fault | Before | After |
 |---|---|---|
-| [A waiting truck asked for each payload in turn](#one-wait-for-all-like-transfers) | about 120 asks from each truck in 100 s | 31 to 35 |
+| [A waiting truck asked for each payload in turn](#one-wait-for-all-like-transfers) | 125 datagrams from each light truck in 100 s | 75, of which 31 are asks |
 | [A truck that relays nothing lacked other classes for good](bugs/a-truck-that-relays-nothing-lacked-other-classes.md) | 193 reports and the like from each real node, and a link at each gateway | 19 |
 | [Some capsules could not be opened](bugs/a-gateways-capsule-could-not-be-opened.md) | 2 of 41 in a stream | none |
 
-The first two were counted in runs of 16,000 to 40,000 trucks, each with only that change. Light trucks could not have shown the second. It showed because the benchmark counts each kind of datagram for both kinds of truck.
+The first two were counted in single runs of 16,000 to 40,000 trucks. The run before the first had twice the uplink for each truck. Light trucks could not have shown the second. It showed because the benchmark counts each kind of datagram for both kinds of truck.
 
 ### One wait for all like transfers
 
