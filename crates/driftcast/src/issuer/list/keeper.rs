@@ -29,8 +29,6 @@ const BUCKET_PATIENCE: Duration = Duration::from_secs(2);
 const PATIENCE_PER_ID: Duration = Duration::from_micros(100);
 /// Each request to a bucket is billed, so under load the changes of this long share one.
 const BUCKET_GAP: Duration = Duration::from_millis(20);
-/// A group waits for more changes for at most this long, and at most half as long as the last one took.
-const MOST_GATHERING: Duration = Duration::from_millis(1);
 /// How often each round looks for work. The first bounds how late the daemon sees a command's change.
 const URGENT_LOOK: Duration = Duration::from_millis(50);
 const ROUTINE_LOOK: Duration = Duration::from_millis(500);
@@ -184,20 +182,13 @@ impl Keeper {
         }
     }
 
-    /// A group is whatever has come in during the last one's sync. Busy clients would then fall into two halves that take
-    /// turns, so it waits briefly for as many as were just answered.
+    /// A group is whatever has come in during the last one's sync.
     fn record_groups(&self, queue: &Receiver<Request>, groups: &Sender<Group>) {
-        let (mut quotas, mut answered, mut until) = (Quotas::default(), 0, Instant::now());
+        let mut quotas = Quotas::default();
         while let Ok(first) = queue.recv() {
-            let mut requests = Vec::from_iter([first].into_iter().chain(queue.try_iter()));
-            let returning =
-                (1..answered).map_while(|_| queue.recv_timeout(until.checked_duration_since(Instant::now())?).ok());
-            requests.extend(returning);
-            requests.extend(queue.try_iter());
-            let (now, began) = (now(), Instant::now());
+            let (mut requests, now) = (Vec::from_iter([first].into_iter().chain(queue.try_iter())), now());
             quotas.apply(&self.list, requests.iter_mut().map(|it| (&mut it.change, it.quota)), now);
             let recorded = self.list.record(requests.iter().map(|request| &request.change), now);
-            (answered, until) = (requests.len(), Instant::now() + MOST_GATHERING.min(began.elapsed() / 2));
             self.tell("record changes to", recorded.as_ref().err());
             let seen = match recorded.map_err(Arc::new) {
                 Ok(seen) => seen.into(),
