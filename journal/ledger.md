@@ -50,7 +50,7 @@ A file of 0.2.0 opens as it is. What 0.2.0 had advanced becomes a debt, and what
 | Change | Test | Before | After |
 |---|---|---|---|
 | The overdraft for new revocations | `spent_gateways_finish_no_revocation` | Not in ten minutes | At once |
-| The same on radios | `contacts_of_two_seconds_...` | Two of eight seeds missed | Both hold |
+| The same on radios | `contacts_of_two_seconds_...` | Two of eight seeds missed, and six of 36 in a like story | One of 24 |
 | The first rank's pace | `spent_truck_is_late_for_a_small_revocation` | Not in ten minutes | About two minutes |
 | The probes' own claim, which also pays for checks of a mirror | `spent_truck_stays_with_a_stale_mirror` | Not in ten minutes | Under eight minutes |
 

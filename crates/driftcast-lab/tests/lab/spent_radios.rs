@@ -3,6 +3,8 @@
 use driftcast_lab::scenario::LinkSpec;
 use driftcast_lab::sim::Rig;
 
+use crate::open_bugs::expect_failure;
+
 /// Whether four revocations of 1.5 KB cross a slow radio in ten minutes of short contacts, once the holder's budget is spent.
 fn cross_in_short_contacts(seed: u64) -> bool {
     let mut rig = Rig::seeded(seed).trucks(1);
@@ -39,4 +41,9 @@ fn cross_in_short_contacts(seed: u64) -> bool {
 fn four_revocations_cross_in_contacts_of_two_seconds() {
     // The reserve alone is too little for these two of the first eight seeds, and each takes seconds to run.
     assert_eq!(Vec::from_iter([3, 5].into_iter().filter(|seed| !cross_in_short_contacts(*seed))), [0; 0]);
+}
+
+#[test]
+fn contacts_of_two_seconds_empty_a_spent_radios_reserve() {
+    expect_failure("contacts of 2.1 s", (!cross_in_short_contacts(4)).then(|| "Seed 4 missed a revocation".into()));
 }
