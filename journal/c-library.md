@@ -52,10 +52,27 @@ Secret classes and other work have since made it 8.9 MB. For 32-bit Arm, Rust 1.
 
 The first run crashed in `rustix`, which asks the kernel where the clock's code is mapped. Under valgrind that address is not mapped. Its feature `use-libc-auxv` asks the C library instead. A user's own valgrind run would have met the same crash.
 
-Valgrind then reported branches on undefined bytes, all in one function of the node, which has no unsafe code. We take that for the optimiser reading the payload of an empty `Option`, and did not read the machine code.
-Any change could move such reports, so CI checks addresses and leaks, and not undefined values.
+Valgrind then reported branches on undefined bytes, all in one function of the node, which has no unsafe code. The guess was that the optimiser reads the payload of an empty `Option`, and the machine code bears that out.
+The function tests an inner tag first, and then throws the result away with a conditional move if the outer tag says that there is none.
+
+A run with the check on fetched a secret list, a secret file, and gzip, xz and random bundles over UDP, and then their patches. All 34 reports were of that one jump, and none was in zstd, liblzma or the code for sockets.
+The library is stripped, so a suppression cannot name the function, and any change could move such reports. So CI checks addresses and leaks, and not undefined values.
 
 ## Making the issuer optional
 
 A device used the issuer's crate for three things. The readers of tar files and OPA bundles became `driftcast-archive`. The record of a listed file moved to the store. And a device opened the issuer, with its bucket, only to see whether
 a directory was one; now it looks at the settings file. Marking each function that only the issuer calls would have put dozens of `cfg` lines in the daemon, so the build without the issuer allows unused code, and the default build still forbids it.
+
+## Trying it with faults
+
+A model that wrote none of it followed the manual's page with the built packages, and every command worked as typed. It then tried these, on x86-64.
+
+| What | Result |
+|---|---|
+| Nineteen odd configs; cut, empty and foreign files to import | Each fault was named, and nothing ended the host |
+| Fifteen starts and stops each with UDP, KISS, serial, Unix and HTTP links, and ten starts that failed halfway | No thread was left, and the count of descriptors did not grow with the starts |
+| Forty calls of `exit` at random moments, beside a thread that looks ids up | No crash, and the next start had everything |
+| A umask of 0 or 077, and closed standard streams | Secret files were never readable by others, and the calls worked |
+| A full disk, a cut or deleted bundle, a deleted directory | The device said so, and recovered once the cause was gone |
+| A host that has used up its descriptors | [A secret list gave no answer](bugs/secret-list-unanswered-without-descriptors.md) |
+| A calling thread with 16 kB of stack | It crashed. With 24 kB it worked, so the manual asks for 32 |

@@ -12,6 +12,8 @@ use driftcast_core::node::{Coverage, Event, ImportReport, Node, RETRY_US, Status
 use driftcast_core::parcel::OpenParcel;
 use driftcast_core::patch::list::Id;
 use driftcast_core::payload::PayloadSpec;
+use driftcast_core::secret::Secrets;
+use driftcast_core::storage::Storage;
 use driftcast_core::{ClassName, Now};
 use driftcast_store::{Store, locked};
 
@@ -240,6 +242,10 @@ impl Handle {
 impl Source for Handle {
     fn status(&self) -> Result<Status> {
         self.with_node(|node, now| node.status(now))
+    }
+
+    fn secrets(&self) -> Secrets {
+        self.storage.secrets()
     }
 
     fn report_damage(&self) {

@@ -10,7 +10,8 @@ use driftcast_core::ClassName;
 use driftcast_core::lists::{Answer, Doubt, Verdict};
 use driftcast_core::node::Status;
 use driftcast_core::patch::list::Id;
-use driftcast_store::Paths;
+use driftcast_core::secret::Secrets;
+use driftcast_store::{Paths, RealDisk, saved_secrets};
 
 use crate::daemon::control::{self, Request};
 use crate::daemon::lists::{Lists, Source};
@@ -46,6 +47,10 @@ pub struct CheckArgs {
 impl Source for Place {
     fn status(&self) -> Result<Status> {
         Ok(report(self)?.status)
+    }
+
+    fn secrets(&self) -> Secrets {
+        saved_secrets(&RealDisk, &Paths::beside(&self.data))
     }
 
     fn report_damage(&self) {

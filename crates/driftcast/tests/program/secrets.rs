@@ -209,6 +209,21 @@ fn a_secret_list_is_answered_for_only_with_the_token() {
 }
 
 #[test]
+fn a_daemon_answers_for_a_secret_list_while_its_file_of_secrets_cannot_be_read() {
+    let rig = Rig::new();
+    give_key(&rig.fleet, rig.fleet.unenrolled("device"), 1);
+    let _daemon = rig.start(&[]);
+    succeeds(list("init", &rig.fleet.path("issuer")).arg("--secret"));
+    wait_until("the list has come", || check(&rig.device, "x") == Some(0));
+
+    // A process that has run out of descriptors cannot read it either.
+    let secrets = rig.device.data.join("secrets");
+    fs::remove_file(&secrets).and_then(|()| fs::create_dir(&secrets)).unwrap();
+    let token = format!("Bearer {}", fs::read_to_string(rig.device.data.join("api-token")).unwrap());
+    assert_eq!(rig.get("/lists/cards/x", &[("authorization", &token)]).status(), 200);
+}
+
+#[test]
 fn mistakes_with_keys_are_refused_and_lose_nothing() {
     let (fleet, old) = (Fleet::new(), Fleet::with(&["--stamp-bits", "8", "--oldest-program", "0.2"]));
     fails(old.issuer("device-key").arg("1").arg(old.path("key")), "a secret class");
