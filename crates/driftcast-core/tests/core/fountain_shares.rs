@@ -1,4 +1,4 @@
-//! How a beam shares its airtime between a fountain, plain lanes and roots.
+//! How a beam shares its airtime between a fountain, plain tracks and roots.
 
 use driftcast_core::statement::{Delivery, ReleaseBody};
 use driftcast_core::wire::{self, Part};
@@ -132,12 +132,12 @@ fn late_trucks(trucks: u64, classes: usize, bundle_bytes: usize) -> usize {
 }
 
 #[test]
-fn a_large_fountain_goes_out_once_lanes_alone_would_miss_the_ten_minutes() {
+fn a_large_fountain_goes_out_once_tracks_alone_would_miss_the_ten_minutes() {
     assert_eq!([late_trucks(20, 24, 3500), late_trucks(20, 32, 2300)], [0, 0]);
 }
 
 #[test]
-fn a_beam_whose_lanes_would_only_just_do_brings_each_truck_all_its_classes() {
+fn a_beam_whose_tracks_would_only_just_do_brings_each_truck_all_its_classes() {
     assert_eq!(late_trucks(60, 40, 1400), 0);
 }
 

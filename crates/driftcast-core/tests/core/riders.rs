@@ -1,4 +1,4 @@
-//! A beam's shards that ride on the symbols of other lanes.
+//! A beam's shards that ride on the symbols of other tracks.
 
 use driftcast_core::capsule::{Capsule, Rider};
 use driftcast_core::wire::{self, Part};

@@ -85,7 +85,7 @@ fn revocation(release: &Release) -> Version {
 /// Whether `active` has another bundle and another revocation than `earlier`, whose keys it has not overruled.
 fn may_lack(active: &Release, earlier: &Release) -> bool {
     let urgent = revocation(earlier);
-    // Two machines that share a lane can give two revocations one version.
+    // Two machines that share a stripe can give two revocations one version.
     let are_twins = active.is_urgent_decision() && earlier.is_urgent_decision();
     !active.retires
         && active.place().rank.content != earlier.place().rank.content

@@ -46,7 +46,7 @@ pub use given_up::GivenUp;
 pub use heard::{Doubt, HeardRecord, lacks_urgent};
 pub use heartbeat::{Heartbeat, HeartbeatBody, Listing, Nonce};
 pub use key::{PublicKey, SecretKey, sign};
-pub use known_urgent::{KnownUrgent, LANE_PERIOD};
+pub use known_urgent::{KnownUrgent, STRIPE_PERIOD};
 pub use lineage::{Awareness, BlindSpot, DecisionId, Lineage, Place, Rank, SignerId};
 pub use opa::{MAX_EMPTY_BUNDLE_BYTES, OpaClass};
 pub use program::{Program, UnknownProgram};

@@ -13,7 +13,7 @@ use super::coverage::{Coverage, Known};
 use super::signer::Hash;
 use super::standing::{self, Part, Standing};
 use super::{Clock, Doubt, List, ListRefusal, Pace};
-use crate::history::Lane;
+use crate::history::Stripe;
 use crate::publish::list::ListPart;
 use crate::replica::ledger::Ledger;
 use crate::replica::machine::Machine;
@@ -129,7 +129,7 @@ impl Attempt<'_> {
     /// The routine round of a machine without the bucket. A base of its own may lack another machine's additions, and a
     /// device that has had those then calls no id clear. So a few additions go in the urgent part, which needs no base.
     pub fn sign_additions_apart(&mut self, free_urgent_part: impl FnOnce()) -> Result<Then> {
-        let has_parted = self.standing.base.own.is_some_and(|(_, own)| !Lane::Shared.has(own.decision()));
+        let has_parted = self.standing.base.own.is_some_and(|(_, own)| !Stripe::Shared.has(own.decision()));
         let are_few = self.work.unhurried().map(|batch| batch.count).sum::<usize>() <= MOST_CARRIED;
         if self.doubt == Some(Doubt::Restored) || (are_few && !has_parted) {
             return self.carry_additions();

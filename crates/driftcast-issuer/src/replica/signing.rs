@@ -140,10 +140,10 @@ impl<'a> Repeater<'a> {
                 // Devices would otherwise take it for the operator's word against every revocation under an earlier root.
                 lineage.revoked_before = lineage.revoked_before.or(permit::nothing_revoked(rank.urgent, rank.decision));
             }
-            let lane = self.machine.lane(state);
-            let Some(lowest) = lane.from(rank.version) else { continue };
+            let stripe = self.machine.stripe(state);
+            let Some(lowest) = stripe.from(rank.version) else { continue };
             // The shortcut takes the lower version, so that its holders go on to the winner.
-            let next = lane.from(Version(lowest.0 + 1)).filter(|next| next.epoch() == lowest.epoch());
+            let next = stripe.from(Version(lowest.0 + 1)).filter(|next| next.epoch() == lowest.epoch());
             let shortcut = next
                 .filter(|_| !ledger.trust.upholds(own))
                 .and_then(|_| shortcuts::to_carry(&self.machine.stores, &ledger, entry, own));
@@ -172,7 +172,7 @@ impl<'a> Repeater<'a> {
         old: &Release,
         (version, successor): (Version, Version),
     ) -> Result<Record> {
-        // They are neighbours in one lane, whose period fits a byte.
+        // They are neighbours in one stripe, whose period fits a byte.
         let versions_skipped = (successor.0 - version.0 - 1) as u8;
         let lineage = Lineage { is_superseded: true, versions_skipped, ..old.lineage.clone() };
         let body = ReleaseBody { version, repeats: Some(old.decision()), lineage, ..(**old).clone() };

@@ -12,7 +12,6 @@ mod forgotten;
 mod full_disk;
 mod gaps;
 mod keys;
-mod lanes;
 mod layout;
 mod lists;
 mod losses;
@@ -31,6 +30,7 @@ mod small;
 mod staged;
 mod standbys;
 mod starts;
+mod stripes;
 #[path = "../support/mod.rs"]
 mod support;
 mod sweeps;

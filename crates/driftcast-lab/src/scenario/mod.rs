@@ -23,7 +23,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use driftcast_core::statement::{Draw, GroupName};
 
-use self::check::{Place, check};
+use self::check::{Location, check};
 pub use self::contacts::{CONTACTS_HEADER, ChannelId, Contact, Contacts, Row};
 use self::link::Link;
 pub use self::list::{List, ListChange};
@@ -131,7 +131,7 @@ impl Scenario {
             spec.name = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
         }
         let files = Files::Folder(path.parent().unwrap_or(Path::new("")).to_owned());
-        let mut place = Place::Key("name");
+        let mut place = Location::Key("name");
         let scenario =
             check(spec, files, &mut place).with_context(|| format!("{name}, {}", place.describe(Some(&text))))?;
         Ok(Self { unknown_keys, ..scenario })
@@ -146,7 +146,7 @@ impl Scenario {
 
     /// A scenario that touches no disk. `files` holds the contacts and bundles under the names that `spec` uses.
     pub fn in_memory(spec: Spec, files: BTreeMap<String, Bytes>) -> Result<Self> {
-        let mut place = Place::Key("name");
+        let mut place = Location::Key("name");
         check(spec, Files::Memory(files), &mut place).with_context(|| place.describe(None))
     }
 

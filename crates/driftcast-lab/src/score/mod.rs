@@ -33,7 +33,7 @@ pub use self::outcome::Outcome;
 use self::summary::Findings;
 pub use self::summary::{Groups, ListScores, Percentile, Promise, ReleaseScores, Scores, StageTerms, Summary, Verdict};
 pub use self::traffic::DailyBytes;
-use self::world::{Place, World};
+use self::world::{Signing, World};
 use crate::record::{self, Event, RECORD_FILE, Totals};
 use crate::scenario::{DeviceId, Scenario};
 
@@ -138,7 +138,7 @@ fn judge_beside(
         })
         .collect::<Result<_>>()?;
     let (mut releases, mut outcomes) = (Vec::new(), Vec::new());
-    for (place @ Place { bundle, promotion }, (outcome, found)) in judged {
+    for (place @ Signing { bundle, promotion }, (outcome, found)) in judged {
         findings.absorb(found);
         let Some(outcome) = outcome else { continue };
         let scores = summarise(scenario, outcome.iter());

@@ -20,7 +20,7 @@ use super::owner::{MakesFloor, as_owner};
 use super::place::{has_entries, has_floor, last_config};
 use super::rollout_text::sentence;
 use super::terms::Terms;
-use super::{CarryArgs, Place};
+use super::{CarryArgs, DeviceDir};
 use crate::config::Rereader;
 use crate::daemon::contention::outwait_lock;
 use crate::daemon::control::{self, Request};
@@ -64,16 +64,16 @@ pub fn import(args: &CarryArgs, rereader: Rereader) -> Result<()> {
 }
 
 /// As [`import`], into the `daemon` that runs in this process.
-pub fn import_within(place: &Place, daemon: &Handle, file: &Path) -> Result<()> {
+pub fn import_within(place: &DeviceDir, daemon: &Handle, file: &Path) -> Result<()> {
     bring(place, &Source::Within(daemon.clone()), &open(file)?.1, &file.display().to_string(), None)
 }
 
-fn terms(place: &Place, rereader: Rereader) -> Result<Option<Terms>> {
+fn terms(place: &DeviceDir, rereader: Rereader) -> Result<Option<Terms>> {
     place.config.as_deref().map(|file| Terms::read(rereader, file)).transpose()
 }
 
 /// Imports the parcels together, since a delegate's heartbeat counts only beside the issuer's.
-pub fn import_newest(place: &Place, files: &[PathBuf], rereader: Rereader) -> Result<()> {
+pub fn import_newest(place: &DeviceDir, files: &[PathBuf], rereader: Rereader) -> Result<()> {
     let mut all = OpenParcel { statements: Vec::new(), payloads: Vec::new() };
     for file in files {
         let (_, parcel) = open(file)?;
@@ -97,7 +97,7 @@ fn open(path: &Path) -> Result<(File, OpenParcel)> {
 }
 
 /// Fails unless all that `parcel` brings has taken effect. Errors call it `named`.
-fn bring(place: &Place, source: &Source, parcel: &OpenParcel, named: &str, terms: Option<Terms>) -> Result<()> {
+fn bring(place: &DeviceDir, source: &Source, parcel: &OpenParcel, named: &str, terms: Option<Terms>) -> Result<()> {
     let mut brought: BTreeMap<_, _> = releases(parcel).into_iter().map(|it| (it.class.clone(), it)).collect();
     let (report, status) =
         take_all(place, terms.as_ref(), source, parcel, &brought).with_context(|| format!("cannot import {named}"))?;
@@ -168,7 +168,7 @@ fn bring(place: &Place, source: &Source, parcel: &OpenParcel, named: &str, terms
 
 /// The parcel's revocations that the device only relays, and had no room for. A class that merely had one long ago may be
 /// left out to keep to the cap.
-fn unrelayed(place: &Place, parcel: &OpenParcel, status: &Status, saved: &Recovered) -> Vec<String> {
+fn unrelayed(place: &DeviceDir, parcel: &OpenParcel, status: &Status, saved: &Recovered) -> Vec<String> {
     let node = LazyCell::new(|| Clock::default().start_node_as(last_config(&place.data), saved.clone(), 0));
     let fault = |release: ReleaseBody| {
         let (name, urgent) = (&release.class, release.urgent);
@@ -203,7 +203,7 @@ fn stands_for(active: &Release, release: &ReleaseBody) -> bool {
 /// A node reads each payload at most once, and may want one only later: when it has found damage, or another class has
 /// left room. So the parcel is offered again for as long as that helps. The report is that of the first time.
 fn take_all(
-    place: &Place,
+    place: &DeviceDir,
     terms: Option<&Terms>,
     source: &Source,
     parcel: &OpenParcel,
@@ -234,7 +234,7 @@ fn take_all(
 
 /// Offers the parcel once. Returns the node's status when it has done all that it can.
 fn take_in(
-    place: &Place,
+    place: &DeviceDir,
     terms: Option<&Terms>,
     source: &Source,
     parcel: &OpenParcel,
@@ -242,7 +242,12 @@ fn take_in(
     outwait_lock(|| offer(place, terms, source, parcel.clone()))
 }
 
-fn offer(place: &Place, terms: Option<&Terms>, source: &Source, parcel: OpenParcel) -> Result<(ImportReport, Status)> {
+fn offer(
+    place: &DeviceDir,
+    terms: Option<&Terms>,
+    source: &Source,
+    parcel: OpenParcel,
+) -> Result<(ImportReport, Status)> {
     if let Source::Within(daemon) = source {
         return Ok((daemon.import_and_save(parcel)?, super::report(place)?.status));
     }
@@ -302,7 +307,7 @@ fn outcome(class: &ClassStatus) -> String {
 }
 
 /// A paused daemon is found out by a quick question, before the long wait for a large one.
-pub fn probe(place: &Place) -> Result<()> {
+pub fn probe(place: &DeviceDir) -> Result<()> {
     control::call(&place.data, Request::Status, Duration::from_secs(10)).map(drop)
 }
 

@@ -28,7 +28,7 @@ use driftcast_store::{Enrolment, Paths, RealDisk, Store};
 use tracing::level_filters::LevelFilter;
 
 pub use inspect::report;
-pub use place::{Place, has_entries, has_marker};
+pub use place::{DeviceDir, has_entries, has_marker};
 
 use self::adopt::AdoptArgs;
 use self::owner::{MakesFloor, as_owner};
@@ -63,7 +63,7 @@ pub enum Command {
 #[derive(Debug, Args)]
 pub struct InitArgs {
     #[command(flatten)]
-    pub place: Place,
+    pub place: DeviceDir,
 
     /// The fleet's trust.json, from the issuer
     #[arg(long, value_name = "FILE")]
@@ -83,7 +83,7 @@ pub struct InitArgs {
 #[derive(Debug, Args)]
 pub struct RunArgs {
     #[command(flatten)]
-    pub place: Place,
+    pub place: DeviceDir,
 
     /// The fleet's trust.json, from the issuer
     #[arg(long, value_name = "FILE")]
@@ -143,7 +143,7 @@ pub struct Keep {
 #[derive(Debug, Args)]
 pub struct CarryArgs {
     #[command(flatten)]
-    pub place: Place,
+    pub place: DeviceDir,
 
     /// The file that is carried
     pub file: PathBuf,

@@ -12,7 +12,7 @@ use crate::daemon::settings::{self, Saved};
 
 /// Where a device keeps its state.
 #[derive(Clone, Debug, Args)]
-pub struct Place {
+pub struct DeviceDir {
     /// The device's data directory
     pub data: PathBuf,
 
@@ -47,7 +47,7 @@ impl Keep {
     }
 }
 
-impl Place {
+impl DeviceDir {
     /// Refuses settings of a newer format, which may name another floor. All that opens the store starts here.
     pub fn paths(&self) -> Result<Paths> {
         let data = self.data.display();

@@ -136,12 +136,12 @@ impl Command {
 }
 
 #[derive(Debug, Args)]
-struct Place {
+struct IssuerDir {
     /// The issuer's directory
     issuer: PathBuf,
 }
 
-impl Place {
+impl IssuerDir {
     /// Any command may finish an interrupted change. Root would leave files that the owner's daemon cannot use.
     fn refuse_other_user(&self) -> Result<()> {
         let owner = std::fs::metadata(&self.issuer).map_or(0, |found| found.uid());
@@ -176,7 +176,7 @@ impl Place {
 #[derive(Debug, Args)]
 struct Reach {
     #[command(flatten)]
-    place: Place,
+    place: IssuerDir,
 
     /// While the shared store is out, go by what this machine last saw of it
     #[arg(long)]

@@ -15,12 +15,14 @@ use driftcast_store::RealDisk;
 
 use super::approvers::panel_key;
 use super::status::{describe_decision, describe_root, describe_stranded};
-use super::{CustodyArgs, LOST_OUTPUT, NoteArgs, Place, Reach, class_list, entropy, list, now, public_key, read_keys};
+use super::{
+    CustodyArgs, IssuerDir, LOST_OUTPUT, NoteArgs, Reach, class_list, entropy, list, now, public_key, read_keys,
+};
 
 #[derive(Debug, Args)]
 pub struct RotateArgs {
     #[command(flatten)]
-    place: Place,
+    place: IssuerDir,
 
     /// A secret root key to sign with, besides any in ISSUER/keys; may be repeated
     #[arg(long, value_name = "FILE")]
@@ -169,8 +171,10 @@ pub struct RevokeArgs {
 
 impl RevokeArgs {
     pub fn run(self) -> Result<()> {
-        let reach =
-            Reach { place: Place { issuer: self.rotation.place.issuer.clone() }, without_store: self.without_store };
+        let reach = Reach {
+            place: IssuerDir { issuer: self.rotation.place.issuer.clone() },
+            without_store: self.without_store,
+        };
         reach.with_issuer(|issuer| self.revoke(despite_store(&self.rotation.note.on(issuer))))
     }
 
@@ -360,7 +364,7 @@ impl AcceptArgs {
 #[derive(Debug, Args)]
 pub struct AbandonArgs {
     #[command(flatten)]
-    place: super::Place,
+    place: super::IssuerDir,
 }
 
 impl AbandonArgs {

@@ -13,7 +13,7 @@ use driftcast_issuer::{Feed, Heard, IssuerError, relay_config};
 use driftcast_store::{RealDisk, Store, locked};
 use tracing::{info, warn};
 
-use super::Place;
+use super::IssuerDir;
 use super::standby::{Duty, StandbyArgs};
 use super::status::{alarms, describe_losses, doubts, is_in_doubt, is_lost, is_suspect, note_lost};
 use super::watchdog::Watchdog;
@@ -40,7 +40,7 @@ const HEARTBEAT_CHECK_PERIOD: Duration = Duration::from_secs(1);
 #[derive(Debug, Args)]
 pub struct RunArgs {
     #[command(flatten)]
-    place: Place,
+    place: IssuerDir,
 
     #[command(flatten)]
     links: LinkArgs,

@@ -9,7 +9,7 @@ use driftcast_core::secret::{KEY_CLASS, Serial};
 use driftcast_issuer::{Eviction, Issuer, Keys};
 
 use super::publish::airtime;
-use super::{NoteArgs, Place, Reach, departure, entropy, now, print_done};
+use super::{IssuerDir, NoteArgs, Reach, departure, entropy, now, print_done};
 use crate::files;
 
 /// Keys of this size take three minutes of the slowest link, so they still leave a revocation its ten.
@@ -97,7 +97,7 @@ impl EvictArgs {
 #[derive(Debug, Args)]
 pub struct ReplaceArgs {
     #[command(flatten)]
-    place: Place,
+    place: IssuerDir,
 
     /// Confirm that no device will read a new secret release until it has been given a new key
     #[arg(long, required = true)]

@@ -9,7 +9,7 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use driftcast_core::ClassName;
 
-use crate::device::Place;
+use crate::device::DeviceDir;
 
 #[derive(Debug, Subcommand)]
 pub enum Command {
@@ -25,7 +25,7 @@ pub enum Command {
 #[derive(Debug, Args)]
 pub struct ExportArgs {
     #[command(flatten)]
-    place: Place,
+    place: DeviceDir,
 
     /// The list's name
     class: ClassName,

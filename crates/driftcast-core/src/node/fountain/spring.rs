@@ -23,7 +23,7 @@ use crate::{Timestamp, Uptime, Version, hash};
 const MANY_RELEASES: usize = 9;
 /// Releases that are published together go into one edition.
 const SETTLING_US: u64 = 1_000_000;
-/// Until an edition has a revocation, its own lane has most of the beam. In this time that serves whoever is listening.
+/// Until an edition has a revocation, its own track has most of the beam. In this time that serves whoever is listening.
 const HEAD_START_US: u64 = 8_000_000;
 /// For this long an urgent version is among the urgent entries.
 const URGENT_MS: i64 = 3_600_000;

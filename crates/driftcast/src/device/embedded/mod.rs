@@ -23,7 +23,7 @@ pub use self::changes::{Change, ChangeKind};
 
 use self::changes::Changes;
 use super::owner::{is_roots_daemon, other_owner};
-use super::{InitArgs, Place, RunArgs, carry, run};
+use super::{DeviceDir, InitArgs, RunArgs, carry, run};
 use crate::cli::Cli;
 use crate::config::Rereader;
 use crate::daemon::{Daemon, Handle, retry, thread};
@@ -35,7 +35,7 @@ const RELEASE_LIMIT: Duration = Duration::from_secs(60);
 /// A running daemon. It installs no signal handler, starts no process, and changes no limit of the process.
 pub struct Embedded {
     handle: Handle,
-    place: Place,
+    place: DeviceDir,
     changes: Arc<Changes>,
     relay: JoinHandle<()>,
     saved: retry::Kept,
@@ -72,7 +72,7 @@ impl Embedded {
         })?;
         // Its first answer comes once other commands can reach it. A failure is told by `next_change`.
         let _ = handle.with_node(|_, _| ());
-        Ok(Self { handle, place: Place { config: None, ..args.place }, changes, relay, saved })
+        Ok(Self { handle, place: DeviceDir { config: None, ..args.place }, changes, relay, saved })
     }
 
     /// It is readable for as long as [`Self::next_change`] has a change or a failure to give.

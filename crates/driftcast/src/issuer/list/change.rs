@@ -16,7 +16,7 @@ use super::tokens::USUAL_QUOTA;
 use super::{ids, is_outage};
 use crate::issuer::departure::ONLY_HERE_STATUS;
 use crate::issuer::get::CHANGED_STATUS;
-use crate::issuer::{Place, Reach, now, print_done};
+use crate::issuer::{IssuerDir, Reach, now, print_done};
 
 /// How long a command leaves the signing to the daemon, or to another command, which may be paused.
 const SIGNER_PATIENCE: Duration = Duration::from_secs(5);
@@ -41,7 +41,7 @@ fn some_of(ids: &[&Id]) -> String {
 #[derive(Debug, Args)]
 pub struct InitArgs {
     #[command(flatten)]
-    place: Place,
+    place: IssuerDir,
 
     /// The list's name: 1 to 25 letters, digits, dots, dashes or underscores
     class: ClassName,
@@ -88,7 +88,7 @@ impl InitArgs {
 #[derive(Debug, Args)]
 pub struct ResumeArgs {
     #[command(flatten)]
-    place: Place,
+    place: IssuerDir,
 
     /// The list
     class: ClassName,

@@ -26,7 +26,7 @@ use tokio::sync::watch;
 use tokio_io_timeout::TimeoutStream;
 
 use self::blocks::Minted;
-use self::places::{Place, Places};
+use self::places::{ConnectionSlot, Places};
 use super::site::{Block, Site};
 use crate::link::TransportReport;
 
@@ -113,7 +113,7 @@ async fn accept(listener: tokio::net::TcpListener, shelf: Arc<Shelf>, places: Ar
     }
 }
 
-async fn converse(stream: TcpStream, shelf: Arc<Shelf>, place: &Place) -> Result<()> {
+async fn converse(stream: TcpStream, shelf: Arc<Shelf>, place: &ConnectionSlot) -> Result<()> {
     socket2::SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES)?;
     stream.set_nodelay(true)?;
     let mut stream = TimeoutStream::new(stream);

@@ -13,7 +13,7 @@ use crate::statement::Release;
 use crate::storage::{Key, Storage};
 use crate::{Timestamp, Version, encoding, hash};
 
-/// Fewer changes than this cost less in lanes of their own than a fountain's descriptions and tables do.
+/// Fewer changes than this cost less in tracks of their own than a fountain's descriptions and tables do.
 pub const LEAST_ENTRIES: usize = 6;
 /// A listener can use no symbol without the table, and a table of this many comes within a minute's stay.
 const MOST_UNITS: usize = 192;

@@ -120,7 +120,7 @@ fn least_wait_s(age_s: f64) -> f64 {
 }
 
 impl Role {
-    /// How much of a payload is left to this release's lanes, if those of a shortcut or a general release bring the rest.
+    /// How much of a payload is left to this release's tracks, if those of a shortcut or a general release bring the rest.
     /// `newer_bytes` of the release come after the payload.
     fn most_bytes(self, release: &Release, spec: &PayloadSpec, newer_bytes: u64, lack: Lack) -> u64 {
         let general = release.general_body();
@@ -156,7 +156,7 @@ impl<'a> DemandBuilder<'a> {
         self.demand
     }
 
-    /// A staged release is routine news, and has lanes for what the general one does not bring. A dear one is left out while
+    /// A staged release is routine news, and has tracks for what the general one does not bring. A dear one is left out while
     /// a lone revocation is within its promised time, since its minimum share could take most of the beam.
     fn add_staged(&mut self, general: &Release) {
         let Some(staged) = general.staged() else { return };

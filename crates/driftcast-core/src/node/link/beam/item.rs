@@ -32,13 +32,13 @@ pub struct Item {
     pub is_awaited: bool,
     /// Whether it takes its [turns](super::turns) by the frame.
     pub is_fast: bool,
-    /// The schedule is made again once its lane has sent this much.
+    /// The schedule is made again once its track has sent this much.
     pub until_bytes: Option<u64>,
     pub traffic: Traffic,
     pub share: f64,
 }
 
-/// An item of the last schedule, and the bytes that its lane has sent.
+/// An item of the last schedule, and the bytes that its track has sent.
 pub type Sent<'a> = (&'a Item, u64);
 
 impl Item {
@@ -81,7 +81,7 @@ impl Item {
         before.pop().map(|last| Self { before, ..Self::of(&last, traffic) })
     }
 
-    /// Whether one lane can go on from this item to the other.
+    /// Whether one track can go on from this item to the other.
     pub fn is_like(&self, other: &Self) -> bool {
         let kinds = [self, other].map(|item| item.statement.head().kind);
         let is_successor = kinds == [Kind::Heartbeat; 2] || kinds == [Kind::Description; 2];

@@ -1,6 +1,6 @@
-//! Lets the shards of the weightiest revocation [ride](crate::capsule::Rider) on the symbols that other lanes send for stragglers.
+//! Lets the shards of the weightiest revocation [ride](crate::capsule::Rider) on the symbols that other tracks send for stragglers.
 //!
-//! Most trucks have those lanes' payloads, and so hear the revocation in nearly every frame. A straggler needs the capsule
+//! Most trucks have those tracks' payloads, and so hear the revocation in nearly every frame. A straggler needs the capsule
 //! first, which takes it a few seconds once. `journal/riders.md` has the figures.
 
 use std::collections::BTreeSet;

@@ -1,4 +1,4 @@
-//! Turns the [demand](super::demand) and its [shares](super::shares) into the list of a beam's lanes.
+//! Turns the [demand](super::demand) and its [shares](super::shares) into the list of a beam's tracks.
 
 use super::demand::{self, Demand, Terms};
 use super::heartbeats;
@@ -14,7 +14,7 @@ use crate::node::link::{LinkConfig, View};
 const TIGHT_PART: f64 = 0.6;
 const HOPELESS_SHARES: f64 = 3.0;
 const TIGHT_BYTES: u64 = 1200;
-/// The least share of a fast lane. With many of them, a short pass would bring only the start of each one's cycle.
+/// The least share of a fast track. With many of them, a short pass would bring only the start of each one's cycle.
 const FAST_SHARE: f64 = 0.1;
 /// Shards and plain symbols do not add up. So a capsule gains only if it can have this part of a revocation's share.
 const LEAST_CAPSULE_PART: f64 = 0.7;
@@ -40,7 +40,7 @@ pub fn schedule(view: View<'_>, config: &LinkConfig, terms: Terms<'_>) -> Vec<It
     let has_capsules = !terms.holds_back && !terms.listeners.are_plain;
     for Waiting { group, need, .. } in &waiting {
         let item = &mut items[need.item];
-        // Where the plain lane is quick enough, it keeps its share, since it also serves newcomers.
+        // Where the plain track is quick enough, it keeps its share, since it also serves newcomers.
         let is_scarce = need.ample_share(group) > 1.0;
         let capsule = (has_capsules && is_scarce)
             .then(|| capsule(view, config, terms, &urgency, item, need, min_shares[need.item]))

@@ -46,7 +46,7 @@ impl Offer {
         Some(if is_short { offer } else { Self::cut(view, release, config, symbol_bytes, 2)?.0 })
     }
 
-    /// The one with the fewest shards. It is for a lane so thin that junk would push each shard out of a listener's memory
+    /// The one with the fewest shards. It is for a track so thin that junk would push each shard out of a listener's memory
     /// before the next came, so more names would not help.
     ///
     /// After a loss a listener goes by the shards' shape. Dozens of classes share 256 tags, so it avoids those of `others`.

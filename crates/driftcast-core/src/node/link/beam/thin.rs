@@ -1,6 +1,6 @@
-//! Sends small releases as capsules when their plain lanes are too thin to bring them in ten minutes.
+//! Sends small releases as capsules when their plain tracks are too thin to bring them in ten minutes.
 //!
-//! A plain lane repeats its statement and anchors, which takes most of a thin share. The [fountain](super::fountain) is the
+//! A plain track repeats its statement and anchors, which takes most of a thin share. The [fountain](super::fountain) is the
 //! better cure, but only the issuer can sign one. `journal/beam-capsules.md` has the figures.
 
 use super::item::Item;
@@ -10,10 +10,10 @@ use crate::node::link::{LinkConfig, View};
 
 /// A capsule's share allows for this many deviations of chance in what is lost, since a listener needs dozens of capsules.
 const DEVIATIONS: f64 = 5.0;
-/// The plain lanes keep this part of their shares at least. Their symbols outlast junk and a listener's restart, and shards do not.
+/// The plain tracks keep this part of their shares at least. Their symbols outlast junk and a listener's restart, and shards do not.
 const LEAST_PLAIN_PART: f64 = 0.03;
 
-/// Moves airtime from each such lane to a capsule.
+/// Moves airtime from each such track to a capsule.
 pub fn relieve(items: &mut Vec<Item>, units: &[Unit], view: View<'_>, config: &LinkConfig) {
     for unit in units.iter().filter(|unit| unit.group.is_typical) {
         let [need] = unit.needs[..] else { continue };
@@ -29,7 +29,7 @@ pub fn relieve(items: &mut Vec<Item>, units: &[Unit], view: View<'_>, config: &L
         let offer = plain.release(view).and_then(|release| Offer::thin(view, release, config, &others));
         let Some(offer) = offer.filter(|offer| offer.reach_bytes() >= bytes) else { continue };
         let [least, ample] = [0.0, DEVIATIONS].map(|it| offer.sure_s(bytes, it, config) / PROMISE_S);
-        // The release's other lanes are for fewer listeners, so they give too.
+        // The release's other tracks are for fewer listeners, so they give too.
         let statement = plain.statement.clone();
         let own_share: f64 = items.iter().filter(|it| it.statement == statement).map(|it| it.share).sum();
         let share = ample.min((1.0 - LEAST_PLAIN_PART) * own_share);

@@ -76,7 +76,7 @@ struct Tab {
 }
 
 /// A virtual time, and a number that no other ask has.
-type Place = (u64, u64);
+type QueueKey = (u64, u64);
 
 #[derive(Default)]
 struct Gate {
@@ -84,14 +84,14 @@ struct Gate {
     /// Spreads out the guests that are put off.
     recalls: Pacer,
     /// The asks of guests that had no other in the queue, oldest first.
-    fresh: VecDeque<(Uptime, Place)>,
+    fresh: VecDeque<(Uptime, QueueKey)>,
 }
 
 pub struct Queue<T> {
     /// A quarter more than the desk's share of the link's rate, so that it is never idle while guests wait.
     rate_bps: u64,
     most_tabs: usize,
-    queued: BTreeMap<Place, (Uptime, Claim, T)>,
+    queued: BTreeMap<QueueKey, (Uptime, Claim, T)>,
     virtual_time: u64,
     numbers: u64,
     tabs: HashMap<u64, Tab>,
@@ -221,7 +221,7 @@ impl<T> Queue<T> {
         }
         self.checked_at = now;
         let late = Vec::from_iter(self.queued.extract_if(.., |_, (since, ..)| now.since(*since) >= LATE_US));
-        let put_off = |((finish, _), (_, claim, errand)): (Place, (Uptime, Claim, T))| {
+        let put_off = |((finish, _), (_, claim, errand)): (QueueKey, (Uptime, Claim, T))| {
             let pause_us =
                 book(&mut self.retries, &mut self.rng, now, (claim.bytes as usize, self.rate_bps), LINGER_US[1] / 2);
             // Only a guest's last asks give their place back, or its later ones would be served twice as often.

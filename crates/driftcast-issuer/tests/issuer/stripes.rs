@@ -32,30 +32,30 @@ fn the_last_32_machines_to_write_never_give_two_bundles_one_version() {
     for number in 0..50 {
         daemon.heartbeat(first.tick()).unwrap();
         let runner = join(&format!("runner {number}"));
-        runner.claim_lane().unwrap();
+        runner.claim_stripe().unwrap();
         runners.push(runner);
     }
     assert_eq!(outage_versions(runners.iter().rev().take(31).chain([&daemon])).len(), 32);
 }
 
 #[test]
-fn a_silent_standby_keeps_its_lane_however_many_runners_follow() {
+fn a_silent_standby_keeps_its_stripe_however_many_runners_follow() {
     let buckets = FakeDisk::new(2);
     let [first, _] = Rig::new(1).share(&buckets);
     let standby = join(&first, &buckets, "standby");
     standby.enlist().unwrap();
     let runners: Vec<_> = (0..70).map(|number| join(&first, &buckets, &format!("runner {number}"))).collect();
-    runners.iter().for_each(|runner| runner.claim_lane().unwrap());
+    runners.iter().for_each(|runner| runner.claim_stripe().unwrap());
     runners[..20].iter().for_each(|evicted| drop(evicted.status().unwrap()));
     assert!(outage_versions([&standby]).is_disjoint(&outage_versions(&runners)));
 }
 
 #[test]
-fn machines_that_have_lost_their_lanes_spread_over_those_of_the_longest_silent() {
+fn machines_that_have_lost_their_stripes_spread_over_those_of_the_longest_silent() {
     let buckets = FakeDisk::new(2);
     let [first, _] = Rig::new(1).share(&buckets);
     let machines: Vec<_> = (0..48).map(|number| join(&first, &buckets, &format!("runner {number}"))).collect();
-    machines.iter().for_each(|machine| machine.claim_lane().unwrap());
+    machines.iter().for_each(|machine| machine.claim_stripe().unwrap());
     let (evicted, latest) = (&machines[..16], &machines[32..]);
     evicted.iter().for_each(|machine| drop(machine.status().unwrap()));
     let versions = outage_versions(evicted);

@@ -1,10 +1,10 @@
-//! A *lane* is one endless run of frames. The carousel may put other lanes' frames between any two of its own.
+//! A *track* is one endless run of frames. The carousel may put other tracks' frames between any two of its own.
 
 use std::sync::Arc;
 
 use fastrand::Rng;
 
-use super::fountain::FountainLane;
+use super::fountain::FountainTrack;
 use super::item::Item;
 use super::plain::Plain;
 use super::shards::Shards;
@@ -13,21 +13,21 @@ use crate::node::link::{Effects, LinkConfig, LinkId, View};
 use crate::payload::{PayloadId, Subtree};
 use crate::statement::Kind;
 
-pub enum Lane {
+pub enum Track {
     Plain(Plain),
     Shards(Shards),
-    Fountain(FountainLane),
+    Fountain(FountainTrack),
 }
 
-/// The link that a lane is for.
+/// The link that a track is for.
 pub struct Site {
     pub link: LinkId,
     pub config: LinkConfig,
     pub rng: Rng,
 }
 
-impl Lane {
-    /// The lane for `item`. It goes on from `kept`, which sent the [same](Item::is_like) under the last schedule.
+impl Track {
+    /// The track for `item`. It goes on from `kept`, which sent the [same](Item::is_like) under the last schedule.
     /// `None` if the item does not fit the link's frames.
     pub fn new(
         item: &Item,
@@ -42,7 +42,7 @@ impl Lane {
             (Some(Self::Plain(kept)), _) => Plain::new(item, Some(kept), site, view, effects).map(Self::Plain),
             (None, Some(offer)) => Some(Self::Shards(Shards::new(offer.clone(), &mut site.rng))),
             (None, None) if item.statement.head().kind == Kind::Description => {
-                Some(Self::Fountain(FountainLane::new(view.fountain?, site.config.mtu, &mut site.rng)))
+                Some(Self::Fountain(FountainTrack::new(view.fountain?, site.config.mtu, &mut site.rng)))
             }
             (None, None) => Plain::new(item, None, site, view, effects).map(Self::Plain),
         }
@@ -56,7 +56,7 @@ impl Lane {
         }
     }
 
-    /// Whether its next frame must go before any other lane's.
+    /// Whether its next frame must go before any other track's.
     pub fn goes_next(&self) -> bool {
         match self {
             Self::Plain(plain) => plain.goes_next(),
