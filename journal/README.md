@@ -49,9 +49,9 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Retirement on devices](retirement-on-devices.md)
 - [Telling "none yet" from a retirement](none-yet.md)
 - [Honest ages with a clock that cannot be trusted](clocks.md)
-- [Freshness without a clock](nonces.md)
 - [How much of the fleet has it](coverage.md)
 - [`fleet wait`](waiting-for-a-fleet.md)
+- [Freshness without a clock](nonces.md)
 
 ## A device's disk and memory
 
@@ -72,12 +72,10 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [The daemon's threads, naps and allocator](daemon-loop.md)
 - [Why 8 MB over loopback took twice as long as in format 1](loopback.md)
 - [Reloading a daemon's settings](reloading.md)
-- [A device inside a C program](c-library.md)
-- [A receiver for microcontrollers](small-receiver.md)
-- [An image, gateways in Kubernetes, and a dashboard](containers-and-dashboards.md)
 - [Running a hook at least once](hooks.md)
 - [Serving bundles to OPA](serving-bundles.md)
 - [What OPA has in force, and what a retirement removes](opa-retirements.md)
+- [An image, gateways in Kubernetes, and a dashboard](containers-and-dashboards.md)
 
 ## The issuer
 
@@ -125,7 +123,6 @@ Each entry is one design decision: the problem, the options with their numbers, 
 
 - [A gateway's idle guests are rows](gateway-rows.md)
 - [A gateway keeps no state for a transfer](stateless-transfers.md)
-- [The whole job at once](the-whole-job.md)
 - [Each guest is pushed what it lacks, from a chronicle](pushes-from-a-chronicle.md)
 - [Pacing a drawer](pacing-a-drawer.md)
 - [A truck is sent only the classes that it takes](only-the-classes-taken.md)
@@ -144,13 +141,13 @@ Each entry is one design decision: the problem, the options with their numbers, 
 
 - [One meter for each link](budgets.md)
 - [One protocol on a metered wire](metered-wires.md)
-- [One ledger for a budget](ledger.md)
 - [Advances on a budget's refill](advances.md)
 - [Only elapsed time refills a budget](only-elapsed-time-refills.md)
 - [Short contacts on spent budgets](short-contacts-on-spent-budgets.md)
 - [Mirrors: delivery over HTTPS](mirrors.md)
 - [A mirror's writer does urgent work first](mirror-writers.md)
 - [The HTTP client, read against RFC 9110 and curl](http-client.md)
+- [One ledger for a budget](ledger.md)
 
 ## One-way beams
 
@@ -229,6 +226,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [The figures of format 1](figures-of-format-1.md)
 - [The whole fleet's day with the first relay](whole-day-format-1.md)
 - [What the fixes cost in speed](cost-of-the-fixes.md)
+- [The whole job at once](the-whole-job.md)
 
 ## The code's structure
 
@@ -237,3 +235,8 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Taking the memo out of the shipped interface](memo-out-of-sight.md)
 - [What stands twice, and why](what-stands-twice.md)
 - [Work that was left out](work-that-was-left-out.md)
+
+## Inside other programs
+
+- [A device inside a C program](c-library.md)
+- [A receiver for microcontrollers](small-receiver.md)
