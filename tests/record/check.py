@@ -289,7 +289,7 @@ def check(E):
             if not l: continue
             claim('T3 current is the newest known', s['state'] != 'current' or s['newest_version'] == v, e, c); t = l['issued_unix_ms'] / 1e3
             claim('T2 age is not too low', s['age_s'] is None or e['t0'] - t - .02 <= s['age_s'] or bool(skews) and e['t0'] - dated.get((c, l['issued_unix_ms']), e)['t1'] - .02 <= s['age_s'], e, (c, e['t0'] - t, g['clock'], g['daemon'], s))
-            if g['clock'] == 'unknown' and has_never_run(d, e['t0']): pass
+            if s['age_s'] is None and has_never_run(d, e['t0']): pass
             elif not skew(e['t1'], 1) and not wrong(d, e['t1'], 1) and not wrong(d, e['t1'], -1): claim('T2 age is known and not too high', s['age_s'] is not None and s['age_s'] <= e['t1'] - t + 1, e, (c, e['t1'] - t, g['clock'], s))
             if s['confirmed_age_s'] is not None: claim('T3 confirmed only while newest', e['t0'] - s['confirmed_age_s'] <= superseded_at(c, v) + .02 + min(skew(superseded_at(c, v), 1, c), 90), e, (c, s, superseded_at(c, v)))
         if g.get('faults') is not None and not during(d, ('reload',), e['t0'], e['t1']):

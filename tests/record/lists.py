@@ -284,9 +284,10 @@ def steal(m, r):
         return subprocess.run([rig.BIN, *words], env=rig.env([0, 0, thief], 60), input=text, capture_output=True, text=True)
     roots = json.load(open(trust))['roots']
     keys = [f'--key={key}' for key in glob.glob(f'{m.data}/keys/release-*.key') if key[:-4].rpartition('-')[2] in roots[-1]]
-    steps = [run('issuer', 'join', thief, '--trust', trust, *keys), run('list', 'init', thief, 'cards', '-', text='stolen'), run('issuer', 'export', thief, f'{thief}.parcel')]
+    steps = [run('issuer', 'join', thief, '--trust', trust, *keys), *(run('list', verb, thief, 'cards', '-', text='stolen') for verb in ('init', 'resume'))]
+    steps += [run('issuer', 'export', thief, f'{thief}.parcel')]
     code, said, error = DEVICES[0].cli('device', 'import', DEVICES[0].data, f'{thief}.parcel')
-    rec('stolen', epoch=len(roots), code=code, said=(said + error + ''.join(step.stderr for step in steps if step.returncode))[-600:])
+    rec('stolen', epoch=len(roots), code=code, said=(said + error)[-300:], steps=[step.stderr[-200:] * bool(step.returncode) for step in steps])
 
 
 def suffer(kind, m, r):
@@ -403,12 +404,15 @@ load = [thread(writer, random.Random(R.random())) for _ in range(A.writers)]
 load += [thread(nemesis, random.Random(R.random()), DEVICES, 'kill term pause cut cut power power restore floor nodata damage damage full clock'.split(), 3) for _ in range(2)]
 load += [thread(nemesis, random.Random(R.random()), ISSUERS, 'kill term pause cut power power restore floor rotate revoke full clock theft'.split() + 'outage outage outage flaky lose snapshot'.split() * A.bucket + ['brestore'] * (A.bucket and not A.weed) + ['backup'] * (not A.bucket) + ['evict'] * 3 * A.secret, 3)]
 time.sleep(A.load), loading.clear(), [one.join() for one in load], rec('quiet')
+quiet_at = now()
 
 
 def all_agree():
     time.sleep(2)
+    if A.bucket and 'theft' in FAULTS and 'devices may lack some changes' in first.cli('issuer', 'status', first.data)[2] and now() > quiet_at + 15:
+        rec('resumed', code=first.cli('list', 'resume', first.data, 'cards')[0])  # a thief's release looks like that of a lost machine
     wanted = export(first)
-    return wanted is not None and all(export(m) == wanted for m in ISSUERS[1:] + READERS)
+    return wanted is not None and not any(m.cli('issuer', 'status', m.data)[0] for m in ISSUERS) and all(export(m) == wanted for m in ISSUERS[1:] + READERS)
 
 
 rig.until(all_agree, A.settle), reading.clear(), [one.join() for one in readers]

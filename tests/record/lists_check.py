@@ -61,12 +61,14 @@ def check(events):
         return first.difference(export['less']).union(export['more'])
 
     def believes_a_thief(e):
-        """Whether a theft had begun, and the device had yet to answer from a release of the keys that ended it."""
+        """Whether a theft had begun, and the device had yet to show a base of the keys that ended it. Its version may be the urgent part's."""
         epoch = max((theft['epoch'] for theft, fault in thefts if fault['t0'] < e['t1']), default=0)
-        if e['k'] == 'lookup':
-            return epoch > 0 and (e['version'] or 0) >> 40 <= epoch
-        return epoch > 0 and not any(it['m'] == e['m'] and it['t1'] < e['t0'] and (it['version'] or 0) >> 40 > epoch for it in of['lookup'])
+        return epoch > 0 and not any(it['t1'] < e['t0'] and it['version'] >> 40 > epoch for it in from_true_base[e['m']])
 
+    from_true_base = collections.defaultdict(list)  # the thief's has none of the first ids
+    for e in of['lookup']:
+        if e['listed'] and e['version'] and changes[e['id']] == [founding] and all(it['version'] >> 40 < e['version'] >> 40 for it in from_true_base[e['m']]):
+            from_true_base[e['m']].append(e)
     thefts = list(zip(of['stolen'], (f for f in of['fault'] if f['kind_of'] == 'theft')))
     for e in of['trouble']:
         claim('nothing crashes', False, e['text'])
