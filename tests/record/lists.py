@@ -404,13 +404,10 @@ load = [thread(writer, random.Random(R.random())) for _ in range(A.writers)]
 load += [thread(nemesis, random.Random(R.random()), DEVICES, 'kill term pause cut cut power power restore floor nodata damage damage full clock'.split(), 3) for _ in range(2)]
 load += [thread(nemesis, random.Random(R.random()), ISSUERS, 'kill term pause cut power power restore floor rotate revoke full clock theft'.split() + 'outage outage outage flaky lose snapshot'.split() * A.bucket + ['brestore'] * (A.bucket and not A.weed) + ['backup'] * (not A.bucket) + ['evict'] * 3 * A.secret, 3)]
 time.sleep(A.load), loading.clear(), [one.join() for one in load], rec('quiet')
-quiet_at = now()
 
 
 def all_agree():
     time.sleep(2)
-    if A.bucket and 'theft' in FAULTS and 'devices may lack some changes' in first.cli('issuer', 'status', first.data)[2] and now() > quiet_at + 15:
-        rec('resumed', code=first.cli('list', 'resume', first.data, 'cards')[0])  # a thief's release looks like that of a lost machine
     wanted = export(first)
     return wanted is not None and not any(m.cli('issuer', 'status', m.data)[0] for m in ISSUERS) and all(export(m) == wanted for m in ISSUERS[1:] + READERS)
 
