@@ -211,6 +211,11 @@ pub trait Storage: Send + Sync {
         Ok(())
     }
 
+    /// Keeps the revocations that the device has given up where the floor is, so that they outlast a restore of the rest.
+    fn save_given_up(&self, _bytes: Bytes) -> Result<(), StorageError> {
+        Ok(())
+    }
+
     /// Keeps [`Floor::complete_since`]. A store that does not makes each new class wait for a fresh statement.
     fn save_complete_since(&self, _date: Option<Timestamp>) -> Result<(), StorageError> {
         Ok(())
@@ -359,6 +364,8 @@ pub struct Recovered {
     pub fountain: Option<Bytes>,
     /// What [`Storage::save_clock`] was last given, unchecked.
     pub spare_clock: Option<Bytes>,
+    /// What [`Storage::save_given_up`] was last given, unchecked.
+    pub given_up: Option<Bytes>,
     /// As [`Storage::secrets`].
     pub secrets: Secrets,
     /// The driver fills this in, since a store does not know it.
@@ -387,6 +394,7 @@ impl Recovered {
             fountain: None,
             secrets: Secrets::default(),
             spare_clock,
+            given_up: None,
             boot,
             fatal,
         }

@@ -20,7 +20,7 @@ use crate::paths::key_of;
 use crate::patience::Patience;
 use crate::sealed::patiently;
 use crate::secrets::access;
-use crate::store::{SPARE_CLOCK, Store, is_out_of_room};
+use crate::store::{GIVEN_UP, SPARE_CLOCK, Store, is_out_of_room};
 use crate::{draw, locked};
 
 impl Store {
@@ -169,8 +169,15 @@ impl Store {
     /// Frees the space of temporary files, and of the `unsound` ones.
     pub(crate) fn remove_leftovers(&self, files: &[(PathBuf, Entry)], unsound: &[PathBuf]) {
         let [floor_a, floor_b] = self.paths.floor_copies();
-        let temps = [floor_a, floor_b, self.paths.marker(), self.paths.roots(), self.paths.floor.join(SPARE_CLOCK)]
-            .map(|path| temp_path(&path));
+        let temps = [
+            floor_a,
+            floor_b,
+            self.paths.marker(),
+            self.paths.roots(),
+            self.paths.floor.join(SPARE_CLOCK),
+            self.paths.floor.join(GIVEN_UP),
+        ]
+        .map(|path| temp_path(&path));
         let (cache_dir, staged_dir) = (self.paths.cache_dir(), self.paths.staged_dir());
         for (path, entry) in files {
             let ours = parent(path) == cache_dir || parent(path) == staged_dir;

@@ -29,6 +29,7 @@ const CHEAP_MERKLE_CAP_BYTES: usize = 128;
 /// The file with a second copy of what is known about the clock. It is beside the floor, so that it outlives the data
 /// directory.
 pub(crate) const SPARE_CLOCK: &str = "clock";
+pub(crate) const GIVEN_UP: &str = "given-up";
 /// A scratch file is written this much at a time.
 const SCRATCH_STEP_BYTES: u64 = 1 << 20;
 
@@ -258,6 +259,11 @@ impl Store {
         (state.floor, state.doubt) = (raised, None);
         Ok(())
     }
+
+    fn save_beside_floor(&self, name: &str, bytes: Bytes) -> Result<(), StorageError> {
+        let path = self.paths.floor.join(name);
+        self.begin().and_then(|_state| self.disk.replace(&path, bytes, Access::Public)).map_err(changing(&path))
+    }
 }
 
 impl Storage for Store {
@@ -453,8 +459,11 @@ impl Storage for Store {
     }
 
     fn save_clock(&self, bytes: Bytes) -> Result<(), StorageError> {
-        let path = self.paths.floor.join(SPARE_CLOCK);
-        self.begin().and_then(|_state| self.disk.replace(&path, bytes, Access::Public)).map_err(changing(&path))
+        self.save_beside_floor(SPARE_CLOCK, bytes)
+    }
+
+    fn save_given_up(&self, bytes: Bytes) -> Result<(), StorageError> {
+        self.save_beside_floor(GIVEN_UP, bytes)
     }
 
     fn keep_draw(&self, fresh: Draw) -> Result<Draw, StorageError> {

@@ -118,6 +118,7 @@ pub enum Task {
     ReadOut(PayloadSpec),
     SaveTrust(Trust),
     SaveClock(Bytes),
+    SaveGivenUp(Bytes),
     SaveCompleteSince(Option<crate::Timestamp>),
     KeepDraw(Draw),
     Solve(Solve),
@@ -345,9 +346,11 @@ impl Task {
 
     fn measure(&self) -> (JobKind, u64) {
         match self {
-            Self::Write(_, bytes) | Self::Append(_, bytes) | Self::Journal { bytes, .. } | Self::SaveClock(bytes) => {
-                (JobKind::Write, bytes.len() as u64)
-            }
+            Self::Write(_, bytes)
+            | Self::Append(_, bytes)
+            | Self::Journal { bytes, .. }
+            | Self::SaveClock(bytes)
+            | Self::SaveGivenUp(bytes) => (JobKind::Write, bytes.len() as u64),
             Self::Fountain(work) => work.measure(),
             Self::Sync => (JobKind::Write, 0),
             Self::SaveTrust(_) | Self::KeepDraw(_) | Self::SaveCompleteSince(_) => (JobKind::Write, 1024),
@@ -445,6 +448,11 @@ impl Task {
             Self::SaveClock(bytes) => {
                 // It is only a spare, and the next start tries again.
                 let _ = storage.save_clock(bytes);
+                Outcome::Nothing
+            }
+            Self::SaveGivenUp(bytes) => {
+                // The file of what was heard has them too, and the next start tries again.
+                let _ = storage.save_given_up(bytes);
                 Outcome::Nothing
             }
             Self::Solve(solve) => {

@@ -219,6 +219,10 @@ impl Storage for Overlay<'_> {
         self.disk.save_clock(bytes)
     }
 
+    fn save_given_up(&self, bytes: Bytes) -> Result<(), StorageError> {
+        self.disk.save_given_up(bytes)
+    }
+
     fn save_complete_since(&self, date: Option<Timestamp>) -> Result<(), StorageError> {
         self.disk.save_complete_since(date)
     }

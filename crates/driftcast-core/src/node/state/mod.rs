@@ -99,6 +99,7 @@ impl State {
             fountain,
             secrets,
             spare_clock,
+            given_up,
             boot,
             fatal,
         } = recovered;
@@ -121,6 +122,8 @@ impl State {
                 && clock.is_lost_at_boot();
         let earliest = notes.earliest();
         heard_file::remind(&heard, &mut catalog);
+        files.given_up = given_up.unwrap_or_default();
+        heard_file::remind(&files.given_up, &mut catalog);
         notes.remind(&mut catalog, &clock, now.uptime);
         witnesses::resume(earliest, &catalog, &mut clock, now);
         catalog.tell_dates(&mut clock, now.uptime);
