@@ -161,9 +161,10 @@ impl List {
                 state.lists.learn(&self.name, &Known { resumes, tallies: book.tallies() });
             }
             for class in [&self.name, &self.urgent_part] {
-                for (mark, _) in standing::unlogged(&ledger, class) {
-                    state.classes.entry(class.clone()).or_default().history.accepted.insert(mark.id());
-                }
+                let Some(history) = state.classes.get_mut(class).map(|known| &mut known.history) else { continue };
+                history.accepted.extend(standing::unlogged(&ledger, class).map(|(mark, _)| mark.id()));
+                // A release had to replace these unread, because their dates were ahead of its own.
+                history.accepted.extend(std::mem::take(&mut history.bypassed).iter().map(|side| side.id()));
             }
             Ok(())
         });
