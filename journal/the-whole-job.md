@@ -54,7 +54,10 @@ The first five rows leave out the *stranded* trucks, whose one name had led them
 Half of the 2,470 acknowledgements took 15 ms, 99% took 69, and the slowest 139. No acknowledged id was lost, and no truck got a wrong byte. A gateway's memory peaked at 90 MB.
 The fleet went 28 s without a confirmation. That is from the last heartbeat before the loss until the first after the dismissal, and it lasts for as long as nobody dismisses the dead machine.
 
-A second run had 250,000 trucks and uplinks of 2.5 Gbit/s, which is a truck's share in the target. Its 99% were 1.8 and 2.4 s before the losses, 4.9 s at them, and 1.9 and 4.0 s afterwards.
+The same run of e775a036 gave 99% of 2.1 and 2.7 s before the losses, 5.4 s at them, and 3.6 and 4.7 s afterwards. Its real nodes' worst was 4.4 s, and its slowest daemon took 5.4 s once.
+Its gateways were 90% busy, so two cores hold no more trucks than this after a loss.
+
+A smaller run had 250,000 trucks and uplinks of 2.5 Gbit/s, which is a truck's share in the target. Its 99% were 1.8 and 2.4 s before the losses, 4.9 s at them, and 1.9 and 4.0 s afterwards.
 
 **The limit** is 0.2 s to sign, half of one pass through the trucks, a second until a lost push is repeated, and 0.1 s for that to arrive. A pass takes 0.5 s at the kernel's 6.4 µs for each of 156,000 rows on two cores.
 A machine leaves another's change alone for 3 s, which the lost id must add.
@@ -65,7 +68,7 @@ From there to 99% is 1.3 to 3.0 s. It is longest when several lists change withi
 **Why the last were last.** Before the losses, the tail fits trucks that lost three pushes in a row. Afterwards it fits the few that had moved to the doomed gateway after losing two polls, and were then stranded too. Neither was traced truck by truck.
 A stranded light truck notices at its next keepalive. A real one that is waiting for a bundle also polls when an ask goes unanswered.
 
-**Bulk did not finish, and could not.** The mass revocation is 1.6 MB for each truck. The second run carried 5.0 Gbit/s of useful symbols, on uplinks of 10 and then 7.5, and 0.6% of the trucks had it 36 s after its end.
+**Bulk did not finish, and could not.** The mass revocation is 1.6 MB for each truck. The smaller run carried 5.0 Gbit/s of useful symbols, on uplinks of 10 and then 7.5, and 0.6% of the trucks had it 36 s after its end.
 At that rate all would have it after a computed 11 minutes, against a target of 10. With all four gateways and no stream of other releases, the uplinks allow a computed 7 minutes. Neither was run to its end.
 
 ## What it found
@@ -85,6 +88,8 @@ With a million trucks the gateways were then 93% busy, and sent 0.1 Gbit/s of us
 
 A wait now says whether the gateway is busy, and then holds for every payload of that kind. A guest doubles its least pause for each such wait, from 0.25 s to 30. The gateway's longest pause went from 20 s to 50.
 The three went in together. I did not make every wait hold for its kind, since a payload that the gateway is still fetching would then stop the others.
+
+It first held only for what is not urgent. Extending it to urgent transfers helped a crowd that wakes behind after a restart: waits fell from 14 a truck to 10, the gateway's time for each from 304 µs to 244, and 99% from 25.7 s to 21.7.
 
 ### A share beside a stream
 
