@@ -110,7 +110,9 @@ A crash between a bulk base and the urgent notice after it loses the notice unti
 | From 1,024 | 128,700 | 33,400 |
 
 With few clients the rate is set by the syncs. A client waits for the group before its own and then for its own, so 25,300 a second means a group every 1.3 ms. We sync two growing files, and etcd one whose room is allocated
-beforehand. Having each group wait up to half a sync for the clients that were just answered should have merged the two. It gave 25,300 and 26,600 a second, so it was taken out again. The second copy is what outlives a restore, so it stays. With many clients etcd is at its limit, while one sync of ours serves hundreds.
+beforehand. Having each group wait up to half a sync for the clients that were just answered should have merged the two. It gave 25,300 and 26,600 a second, so it was taken out again.
+A script that only writes and syncs took about 0.17 ms for one file with its room allocated, 0.26 for one that grows, and 0.58 for two that grow, of which some is the start of a thread. So the second copy doubles the wait for the disk, and allocating room would save a fifth of it.
+That is under half of a group's 1.3 ms. The rest was not traced: it includes taking a lock, listing the folder, and answering 32 clients. The second copy is what outlives a restore, so it stays. With many clients etcd is at its limit, while one sync of ours serves hundreds.
 
 At 1,000 changes a second, an acknowledgement took 1.2 ms at the median and 10 ms at the 99th percentile. On two machines with SeaweedFS it took 21 and 64 ms, of which up to 20 ms is the gap that makes uploads share a request.
 

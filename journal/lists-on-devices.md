@@ -133,6 +133,7 @@ Some additions were billed up to 98 kB. The kernel's trace of dirtied pages show
 - **Writes on the day of a fold.** A fold wrote 33.5 MB for a file of 16.6, so it is just two copies: the active file, and the checkpoint. With the day's 19.6 MB, the target holds up to about 1.06 million ids. Serving the checkpoint from the active file would save one copy.
   But the checkpoint is also what a device mends a damaged list from when it has no link, so it stays.
 - **The slowest lookups.** A lookup reads one page by a system call, and hashes it. Keeping the list in memory would be quicker, but ten million ids would not fit in 32 MB. It now skips whole groups in a page.
-  The next run was slower all the same, at 6.5 µs against 5.5, and so was HTTP, which a lookup hardly enters.
+  The next run was slower all the same, at 6.5 µs against 5.5, and so was HTTP, which a lookup hardly enters. So I timed the two files alone, four times each way on one quiet host.
+  Skipping took the median from 2.9 to 2.5 µs. The 99th percentile ranged from 3.7 to 5.2 before and from 3.2 to 5.7 after, so it differs more between runs than by the change. Reading and hashing one page takes 1.4 µs, and 2.1 at the 99th percentile.
 
 An ordinary text file of sorted ids shares the records, as patch form 12.
