@@ -66,20 +66,21 @@ impl Bundles {
         let (mut changes, mut unheard) = (self.device.active.clone(), opa);
         let current = changes.borrow().get(&class).cloned();
         let credential = Credential::of(headers, &self.device.data);
-        if let Some(refusal) = self.refusal(current.as_ref(), &credential).await? {
-            return Ok(refusal);
-        }
         // Any other client that names a bundle learns of its removal by a 404.
         let was_gone = names_any && current.as_ref().is_some_and(|current| !is_served(current));
         let is_news = |active: &Active| if is_served(active) { !request.has(active) } else { names_any && !was_gone };
         let deadline = Instant::now() + if was_gone { wait.min(GONE_WAIT) } else { wait };
-        match (current, opa) {
+        // An OPA that is refused goes on enforcing what it has, so its request is heard first.
+        match (&current, opa) {
             (Some(current), Some(opa)) => {
                 unheard = None;
-                opa.hear(&class, &request, &current).await;
+                opa.hear(&class, &request, current).await;
             }
             (None, Some(opa)) => opa.hear_early(&class, Box::new(holds.clone())),
             (_, None) => {}
+        }
+        if let Some(refusal) = self.refusal(current.as_ref(), &credential).await? {
+            return Ok(refusal);
         }
         loop {
             // OPA asks again the moment it has a 304, so a reply without news waits out the whole time.
@@ -94,11 +95,11 @@ impl Bundles {
             if active.is_list {
                 return Ok(text(StatusCode::NOT_FOUND, &format!("{class} is a list; ask for /lists/{class}/ID")));
             }
-            if let Some(refusal) = self.refusal(Some(&active), &credential).await? {
-                return Ok(refusal);
-            }
             if let Some(opa) = unheard.take() {
                 opa.hear(&class, &request, &active).await;
+            }
+            if let Some(refusal) = self.refusal(Some(&active), &credential).await? {
+                return Ok(refusal);
             }
             if let Some(tag) = request.held_tag(&active) {
                 opa.filter(|_| !wait.is_zero()).inspect(|opa| opa.end_long_poll(&class, &active));
