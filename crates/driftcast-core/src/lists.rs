@@ -45,8 +45,8 @@ pub enum Doubt {
     /// The device's settings leave the list out.
     #[error("this device does not take the list")]
     NotTaken,
-    /// The list is secret, and the device has no key for it, or the caller may not read its files.
-    #[error("the list is secret, and this device has no key for it or this user may not read it")]
+    /// The list is secret, and the device is evicted or has no key for it, or the caller may not read its files.
+    #[error("the list is secret, and this device is evicted or has no key for it, or this user may not read it")]
     NoKey,
     /// The issuer has ended the list.
     #[error("the list is retired")]
@@ -156,7 +156,12 @@ impl ListReader {
     pub fn doubt(&self) -> Option<Doubt> {
         let [base, urgent] = self.files();
         let is_base_too_old = base.zip(urgent).is_some_and(|(base, urgent)| !urgent.completes(base));
-        self.parts.iter().find_map(Followed::doubt).or(is_base_too_old.then_some(Doubt::LacksUrgent))
+        let lacks_key = self.parts.iter().flat_map(|part| &part.status).any(|it| it.state == ClassState::NoKey);
+        match self.parts.iter().find_map(Followed::doubt).or(is_base_too_old.then_some(Doubt::LacksUrgent)) {
+            // No wait will bring what the device cannot read.
+            Some(Doubt::LacksUrgent | Doubt::Missing) if lacks_key => Some(Doubt::NoKey),
+            doubt => doubt,
+        }
     }
 
     /// Each id that is listed, if both files are here. [`Self::doubt`] says whether there may be more.

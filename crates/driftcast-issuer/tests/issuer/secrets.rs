@@ -271,7 +271,7 @@ fn a_secret_list_grows_in_place_across_an_eviction_and_the_evicted_device_calls_
         assert_eq!(look_up(&device, "other"), Verdict::Clear);
     }
     assert_eq!(look_up(&stolen, "before"), Verdict::Listed);
-    assert_eq!(look_up(&stolen, "after"), Verdict::CannotTell(Doubt::LacksUrgent));
+    assert_eq!(look_up(&stolen, "after"), Verdict::CannotTell(Doubt::NoKey));
     assert_eq!(look_up(&keyless, "before"), Verdict::CannotTell(Doubt::NoKey));
 }
 
