@@ -75,7 +75,7 @@ def check(events):
     claim('the run ends', bool(of['end']))
     for e in of['add'] + of['remove']:
         is_hurt = suffered({f['kind_of'] for f in of['fault']} - {'cut'}, e['t0'] - 2, e['t1'], None if has_bucket and e['k'] == 'remove' else e['m'])
-        is_hurt |= suffered(['revoke', 'theft'], e['t0'], e['t1'])  # the other machine has yet to be given the new key
+        is_hurt |= has_bucket and suffered(['revoke', 'theft'], e['t0'], e['t1'])  # the other machine has yet to be given the new key
         claim('a sound machine takes a change', e['fate'] == 'done' or is_hurt or (e['k'] == 'remove' and e['state']['alone']), e)
         if e['fate'] == 'done' and e['got']['only_here']:
             claim('only a machine without its bucket says so', has_bucket, e)

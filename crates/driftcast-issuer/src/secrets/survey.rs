@@ -81,7 +81,7 @@ impl Survey {
 /// is intact has every release, however new this machine is.
 pub(super) fn is_deaf(machine: &Machine, ledger: &Ledger) -> bool {
     let restores = &ledger.state.restores;
-    machine.stores.remote.is_none() && restores.may_lack_release(&key_class()) && restores.is_unheard()
+    machine.stores.remote.is_none() && restores.may_lack_release(&key_class()) && restores.lacks_neighbour()
 }
 
 /// Without this copy, a restored issuer only has to be told its evictions again.

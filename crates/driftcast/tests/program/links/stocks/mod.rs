@@ -194,6 +194,8 @@ fn a_stream_of_revocations_that_fills_the_uplink_leaves_bundles_a_sixteenth() {
     // The uplink has carried 5 MB, and symbols take a sixth more with their proofs.
     let drawn_bytes = world.trucks.iter().map(drawn).sum::<usize>();
     assert!((150_000..320_000).contains(&drawn_bytes), "{drawn_bytes} bytes");
+    let has_finished = |truck: &world::Truck| matches!(&truck.driver, Driver::Light(_, lack, _) if lack.need(0) == 0);
+    assert!(world.trucks.iter().any(has_finished), "the share was spread too thin for any truck to finish");
 }
 
 #[test]
