@@ -221,7 +221,9 @@ impl Named {
         // A fast clock makes each heartbeat look old, so this goes by when the last one came.
         let waited_us = now.since(peer.keepalive.confirmed_at.unwrap_or(peer.opened_at));
         let owed_us = (owes_heartbeat(wiring) && waited_us >= owed_after_us(wiring)).then_some(waited_us);
-        let stale_us = admitted_age_us(peer).or(owed_us.map(|us| us.min(control::OLDEST_HEARTBEAT_US)));
+        // The one in use may have caught up since it last said its age, and may be the very one that has answered.
+        let admitted_us = admitted_age_us(peer).map(|us| us.min(wiring.heartbeat_age_us()));
+        let stale_us = admitted_us.or(owed_us.map(|us| us.min(control::OLDEST_HEARTBEAT_US)));
         stale_us.is_some_and(|stale_us| age_us + FRESHER_US <= stale_us) || self.search.is_withheld(now)
     }
 
