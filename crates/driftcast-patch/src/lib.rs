@@ -27,7 +27,6 @@ mod matcher;
 mod needs;
 mod prefixed;
 mod script;
-pub mod small;
 mod stream;
 #[cfg(test)]
 mod tests;

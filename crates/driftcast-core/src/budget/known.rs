@@ -1,4 +1,4 @@
-//! The urgent versions that have had their share, so that none has two.
+//! The urgent versions that have had their share of the sealed bucket, so that none opens it twice.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;

@@ -1,8 +1,7 @@
 //! A release of Driftcast itself, as a root names the oldest one in its fleet.
 
-use alloc::vec::Vec;
-use core::fmt;
-use core::str::FromStr;
+use std::fmt;
+use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 

@@ -2,8 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Part, write_nodes, write_part, write_symbols};
-use crate::framing::{Framed, LABEL, NODES};
+use super::{LABEL, NODES, Part, write_nodes, write_part, write_symbols};
 use crate::payload::fountain::Minted;
 use crate::payload::{PayloadId, Span};
 use crate::statement::Description;
@@ -33,7 +32,7 @@ impl Subscription {
 
 pub(super) fn take_branch(mut body: &[u8]) -> Option<Part<'_>> {
     let kind = *body.split_off_first().filter(|kind| (NODES..LABEL).contains(kind))?;
-    let Framed::Branch { tag, branch } = Framed::take_branch(kind, &mut body)? else { return None };
+    let Part::Branch { tag, branch } = Part::take_branch(kind, &mut body)? else { return None };
     Some(Part::Fountain { tag, branch })
 }
 

@@ -3,11 +3,9 @@
 //!
 //! It has no clock, thread or network. The simulator and the real fleet both drive it.
 
-mod asker;
 mod attacker;
 mod budgets;
 mod carrying;
-mod clerk;
 mod clocks;
 mod decisions;
 mod device;
@@ -20,7 +18,6 @@ mod life;
 mod publisher;
 mod rotation;
 mod script;
-mod secrets;
 mod setup;
 mod tally;
 mod task;

@@ -2,7 +2,7 @@
 
 mod days;
 mod explore;
-pub(crate) mod oracle;
+mod oracle;
 mod station;
 mod world;
 

@@ -16,4 +16,3 @@ mod patch_log;
 mod rollouts;
 mod rotations;
 mod simulator;
-mod spent_radios;

@@ -22,7 +22,6 @@ mod places;
 mod publishing;
 mod releases;
 mod rollout_commands;
-mod secrets;
 mod services;
 #[path = "../support/mod.rs"]
 mod support;

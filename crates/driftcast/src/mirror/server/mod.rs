@@ -14,11 +14,11 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use driftcast_core::Bytes;
 use driftcast_core::mirror::Head;
-use driftcast_store::disk::Stamp;
+use driftcast_issuer::store::Stamp;
 use driftcast_store::locked;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use rustix::process::{Resource, getrlimit};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, Socket, Type};
 use tokio::net::TcpStream;
 use tokio::runtime::Runtime;
@@ -26,7 +26,7 @@ use tokio::sync::watch;
 use tokio_io_timeout::TimeoutStream;
 
 use self::blocks::Minted;
-use self::places::{ConnectionSlot, Places};
+use self::places::{Place, Places};
 use super::site::{Block, Site};
 use crate::link::TransportReport;
 
@@ -78,8 +78,10 @@ pub fn listen(address: SocketAddr) -> Result<TcpListener> {
 
 pub fn start(listener: TcpListener, memory_bytes: u64) -> Result<Served> {
     let most_connections = (memory_bytes / 2 / MEMORY_PER_CONNECTION_BYTES).min(MAX_CONNECTIONS);
-    // If the limit stays as it is, the server takes fewer connections.
-    crate::host::sys::allow_more_files(most_connections);
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    let raised = current.map(|files| files.saturating_add(most_connections).min(maximum.unwrap_or(u64::MAX)));
+    // If it stays as it is, the server takes fewer connections.
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: raised, maximum });
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let most_connections = most_connections.min(files - SPARE_FILES.min(files / 2)) as usize;
 
@@ -113,7 +115,7 @@ async fn accept(listener: tokio::net::TcpListener, shelf: Arc<Shelf>, places: Ar
     }
 }
 
-async fn converse(stream: TcpStream, shelf: Arc<Shelf>, place: &ConnectionSlot) -> Result<()> {
+async fn converse(stream: TcpStream, shelf: Arc<Shelf>, place: &Place) -> Result<()> {
     socket2::SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES)?;
     stream.set_nodelay(true)?;
     let mut stream = TimeoutStream::new(stream);

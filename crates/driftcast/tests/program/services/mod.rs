@@ -2,7 +2,6 @@
 
 mod api;
 mod checks;
-mod collectors;
 mod fleet;
 mod hooks;
 mod host;
@@ -10,7 +9,7 @@ mod imports;
 mod lookups;
 mod opa;
 mod outside;
-pub mod rig;
+mod rig;
 mod rollouts;
 mod status;
 mod stopping;
