@@ -4,10 +4,10 @@ set -euo pipefail
 tools=$(realpath -m "$1")
 
 debian=(
-    adduser binutils bzip2 ca-certificates curl direwolf e2fsprogs exfat-fuse exfatprogs faketime gcc
+    adduser binutils bzip2 ca-certificates curl direwolf e2fsprogs exfat-fuse exfatprogs faketime g++ gcc
     gcc-aarch64-linux-gnu gcc-arm-linux-gnueabihf gpg gpg-agent iproute2 jq libc6-dev-arm64-cross
-    libc6-dev-armhf-cross lintian lz4 man-db mount nftables opensc openssh-client openssl p7zip procps
-    qemu-user rsync shellcheck softhsm2 strace systemd util-linux xz-utils zip zstd
+    libc6-dev-armhf-cross lintian lz4 man-db mount nftables opensc openssh-client openssl p7zip pkg-config procps
+    qemu-system-arm qemu-user rsync shellcheck softhsm2 strace systemd util-linux valgrind xz-utils zip zstd
 )
 
 install_debian() {

@@ -2,7 +2,7 @@
 """The contact that revocations need on the beam of `day-real`, for many trucks that have no other link.
 
 beam_day.py [--lab PROGRAM] [--seeds N...] [--hours N] [--from-hour N] [--trucks N] [--jobs N]
-            [--loss SHARE] [--junk BEHAVIOUR]
+            [--loss SHARE] [--junk BEHAVIOUR] [--issuer-mtu BYTES]
 
 The beam serves about 4% of that day's trucks, and they are nearly all of its slowest 1%. So the day's C99 is about the
 C75 that this prints. Each seed publishes what `day-real` does with that seed, and runs in seconds.
@@ -39,6 +39,8 @@ def plan_day(args: argparse.Namespace, seed: int, folder: Path) -> list[float]:
     plan.meet(0, plan.duration, "sat", "issuer", "beam")
     if args.loss is not None:
         plan.tables = [(title, it | {"loss": args.loss} if title == "[links.sat]" else it) for title, it in plan.tables]
+    if args.issuer_mtu:
+        plan.link("yardnet", mtu=args.issuer_mtu)  # Nobody uses it, but the issuer cuts symbols for the smallest frames.
     if args.junk:
         plan.devices("truck", "h", 1)
         plan.meet(0, plan.duration, "sat", "h0", "beam")
@@ -95,6 +97,7 @@ def main() -> None:
     parser.add_argument("--jobs", type=int, default=4, help="how many seeds run at once")
     parser.add_argument("--loss", type=float, help="the share of frames lost, in place of the day's")
     parser.add_argument("--junk", help="the behaviour of a flooder that adds 50 frames to each of the beam's")
+    parser.add_argument("--issuer-mtu", type=int, help="as `issuer init --mtu`; the default here is the beam's 340")
     args = parser.parse_args()
     rows = []
     with ProcessPoolExecutor(args.jobs) as pool:

@@ -1,5 +1,7 @@
 # Advances on a budget's refill
 
+This was the design of 0.2.0. [One ledger](ledger.md) replaced it, and that entry says why.
+
 The buckets hold 30% of a budget and gain 70% a day. So a truck that had been idle all day could still use only 15% at once for routine changes.
 
 ## Options

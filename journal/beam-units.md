@@ -59,7 +59,7 @@ many lack only for the step's first ten minutes, which gave 81, 78 and 82.
 
 Cutting every long stream for four times the typical need, as only those with a checkpoint had been, then gave 60, 71 and 76. The median did not suffer.
 
-## `sat-late` stays at 16 s
+## `sat-late` stays far above 10 s
 
 Its target was 10. On eight fresh seeds it has a mean of 16.4, where it had 15.2, and single seeds range from 13 to 18 in both. The revocation shares one stream with a checkpoint of 100 KB, whose newcomers need three quarters of the beam. A cycle then takes 6 s, and a truck needs both its statement and its anchor.
 The slowest 1% lose one of them twice. Shorter cycles would cost the newcomers their ten minutes, and no shard can [ride](riders.md) on a stream that has the revocation in it.
@@ -74,6 +74,19 @@ So I tried keeping checkpoints of over 64 KB out of the stream, where they could
 
 Apart, one capsule holds all five routine steps too, and trucks wait for those. With a shortcut they leave without them, and lack them at the next revocation.
 
+Later I varied how many symbols come between one statement and the next.
+
+| Symbols between | `sat-late` | `sat-newcomers` | Seeds |
+|---|---|---|---|
+| Five, as it was | 15.4 | 175 | 9201 to 9208 |
+| Four | 14.0 | 183 | 9201 to 9208 |
+| About three | 13.6 | 193 | 1 to 3 |
+| Two | 10.1 | 216 | 1 to 3 |
+
+So the target is within reach, at the newcomers' expense. With two, by arithmetic, the 95 KB of `sat-late` would take a newcomer 617 s at 20% loss, which breaks the promise. Four is the least that minimum shares allow for.
+A lane now has four only if five would take over 4 s, which leaves `sat-newcomers` as it was. On seeds 9101 to 9108 `sat-late` then has a mean of 13.1 s, where it had 16.4.
+
 ## `sat-classes` got worse on fresh seeds
 
 Seeds 1 to 3 went from 84, 72 and 88 s to 58, 68 and 78, with the shorter steps. But the fresh seeds 9101 to 9103 went from 61, 95 and 84 to 110, 135 and 93.
+[The causes and the cure](beam-capsules.md#sat-classes-was-slower-than-in-020) have an entry of their own.

@@ -58,4 +58,4 @@ shortens a pause. The script rested on that race of about 100 ms, so a wire with
 ## What is left
 
 - A gateway that passed heartbeats on and withheld releases kept its trucks, until they [judged by delivery](judging-a-gateway.md).
-- Behind a balancer's one address, a truck cannot ask for another gateway while its own answers.
+- Behind a balancer's one address, a truck could not leave a gateway that answered, until it [asked from other ports](bugs/truck-stays-behind-a-balancer.md).

@@ -97,7 +97,9 @@ The light trucks above followed one class, were never more than one release behi
 - **The real nodes limit themselves.** 10,000 of them share 16 threads. Each applies every step, and compresses the list again whenever its checkpoint moves. In a profile of a stream, PPMd's encoder and the minting of symbols led.
   They run at low priority, so that the light trucks do not wait for them, and their long background jobs are never run.
 - **The flood silenced its own trucks.** Its noise is sealed with a hostile truck's word, and some began with the byte of a frame of picks. 29 trucks never got the revocation, as they had asked. The flood now leaves those out.
-- **One capsule in a stream failed the check,** in two runs, on every thread. The real nodes activated only published bytes. It did not recur in a later run, and whether the check or the capsule was at fault is not known.
+- **A few waking trucks were not reached in 70 s:** 7 and 2 in two runs after a restart. Both of the second run's were level, had an offer, and were waiting on their drawers. A light truck counted its first round trip from its first poll,
+  so one that was let in late believed 20 s, and waited a minute for a lost ask. A real truck times each poll by its id. With that mended, three runs left none, and the last truck took 31 to 34 s. The 8 of an earlier run fit this too, but their state was not kept.
+- **One capsule in a stream failed the check,** in two runs, on every thread. The real nodes activated only published bytes. [The capsule was at fault](bugs/a-gateways-capsule-could-not-be-opened.md).
 
 ## Left out
 

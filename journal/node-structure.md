@@ -84,3 +84,9 @@ the same record before and after. Stored files and test vectors keep the word `c
 | `Gate` | `VerifyLimiter` |
 | `Spool` | `ProofPlanner` |
 | a link's `Feed` | `SymbolSource` |
+
+## One role for each statement
+
+Admission had grown six exceptions to "only news gets in": rivals, orphans, objections, donors, shortcuts and twin roots. Screening, accepting and pruning each listed them, in different orders.
+Step 1 now gives a head one `Role`, and the later steps match on it. Pruning shares the part that follows from the catalog alone. It must stay more lenient than step 1, since a release that
+has no turn now may have one when its last piece comes. Parcels and mirrors keep their own rule for donors, because they need not wait for a transfer to stall.

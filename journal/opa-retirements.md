@@ -118,6 +118,15 @@ This is not the old sweep, which guessed at keys in place of the claim on all da
 a bundle that could not be read, or a record that is damaged or from 0.2.0. It costs a second pass over each bundle without roots, when OPA first asks for it.
 
 **What is left.** Data of OPA's own is still lost if it has one of the class's names (`retired_class_claims_its_names_in_a_restarted_persisting_opa`). Only the first and third options end that.
+No design that sees only OPA's requests, and what it accepts and refuses, can end it without harm elsewhere:
+
+1. Take two runs. In one, an OPA starts with the old bundle on its disk. In the other it starts with the empty bundle, and a program gives it exactly the old bundle's data. That data must go in the first run, and stay in the second.
+2. Neither sends an ETag or anything that names it, and the device has seen one OPA unload the class in both.
+3. Both refuse every delta. Both judge a whole bundle by the roots of their *other* bundles and by their data, which are the same, since OPA erases the class's own manifest and rules before it checks for conflicts.
+4. So only something that the empty bundle left behind could differ, and all that it can leave needs a root. That is the third option, which makes OPA refuse other classes' revocations.
+
+What remains is for the operator to say more, and taking the class out of OPA's config is already that.
+
 A second OPA keeps data under names that the device has forgotten, if the device lost its data while that OPA was down and the class's names then changed.
 
 ## Cost

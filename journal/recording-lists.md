@@ -37,3 +37,22 @@ After the last fix, three runs of 80 s held, with about 2,400 acknowledged reque
 
 The record of bundles made three too. Its outages cut only a machine's last 60 connections, so one daemon kept its bucket, and rightly reported no conflict.
 It also faulted an import that refused a superseded release, and a full disk during which a class was retired.
+
+## Clocks, thefts, secrets and a real S3 server
+
+A second model read the lists' code, and added those to the record.
+
+| Bug | Found by |
+|---|---|
+| A machine acknowledged changes under a key that had just been revoked, and 20 of 55 were lost with it | reading |
+| After a snapshot, an old removal took back a new addition | reading |
+| One change under a fast clock spent a quota until that clock's date | reading |
+| A restored issuer whose clock had been fast let devices clear an id | reading, and then the record by itself |
+| Each CI job made every reply's `ETag` longer, until a proxy refused it | reading |
+| [A restored truck forgets what it gave up](bugs/restored-truck-forgets-what-it-gave-up.md) | the record |
+| [After a theft, the alarm does not end](bugs/theft-leaves-a-lists-alarm.md) | the record |
+
+**The first thief stole nothing.** His `list init` was refused, so his parcel had no list, and the runs passed with what was only a revocation of keys. That showed when no export had his id.
+With a real thief the checker complained for under a second after each revocation, since a device had the new urgent part beside the thief's base. The runbook allows that, so the excuse now lasts until the device shows a true base.
+
+**The record is not in CI.** Its faults fall at random moments, so it meets open bugs by chance. On an overloaded host the S3 server also takes over 2 s, and a sound machine then refuses a removal.

@@ -55,7 +55,23 @@ Four fresh seeds, with 60 trucks, went from a C75 of 8.06, 6.56, 4.68 and 7.45 t
 of the older lanes' frames. But the other classes change a dozen times a day, and a truck that has missed a revocation has often missed such a change too. It cannot mint that carrier's symbols, and has only the plain shards'
 third of the beam. Sending stragglers an older release's stream would help it, but they would have to accept that release too.
 
+A later build gave 5.25, 6.24, 4.35, 4.50, 4.83, 6.04, 4.07 and 4.69 on seeds 9101 to 9108, which is a mean of 5.0. Nothing in it was aimed at that hour. Trucks that lack one revocation have a mean C75 of 4.1.
+A third lack two, and need 5.6 to 7.9 s.
+
 The whole of `day-real`, for three hours on the fresh seeds 9101 to 9108, has a C99 of 3.44, 2.99, 3.08, 2.79, 3.71, 3.22, 3.18 and 3.01. The mean is 3.18, where other seeds had 3.80 before. Every promise held.
+
+## With the default `--mtu`
+
+Those figures are for an issuer whose `--mtu` is the beam's 340. The default is 200, and symbols then have 168 bytes. Only one fits a frame, a shard was longer than that, and so nothing ever rode.
+The beam now also tries shards as short as each carrier's frames, and takes the size that brings the most bytes a second.
+
+| `bench/beam_day.py`, means of seeds 9101 to 9108 | C75 |
+|---|---|
+| `--issuer-mtu 200`, before | 3.67 |
+| **The same, with shorter shards** | **3.47** |
+| The beam's own 340 | 3.25 |
+
+So the defaults get about half of the gain. A revocation of 530 bytes is four such shards of 133, and each takes a frame that is cut for 168.
 
 ## What junk costs
 

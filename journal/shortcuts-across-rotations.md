@@ -45,6 +45,15 @@ The options that lost were not built, so they have no numbers.
 A wire's advert makes a call if its `lacking` entry names a fallback with the revocation. A node with guests or a mirror makes one unasked, once for each revocation
 and start. One for each routine release would ask without end for an old revocation that nobody has. A call is for the steps, and for the checkpoint once a wire asks for that. It ends ten minutes after the last advert or symbol.
 
+## Radios, budgets and checkpoints
+
+Three exceptions to the above each left a truck without a revocation, and are gone.
+
+- **Radios ask too.** `sought` is in each advert that was due anyway, and a neighbour with the same digest answers. It prompts no advert, since nobody may have the statement. At first it went only with a page of the inventory.
+  But two devices that agree send no pages, and those are just the two that can help each other. A radio's `lacking` entry now also makes a call.
+- **A neighbour's call ranks as a relayed revocation,** so a budget pays for it up to the same limit.
+- **An unasked call is for the checkpoint too.** A mirror's reader cannot ask for it. A gateway thus fetches one more checkpoint for each revocation that it slept through, unless a later release has the same one.
+
 ## Cost
 
 - For each such class, a rotation takes one more signature, stamp and line of the log, and one statement in the state.
@@ -60,7 +69,6 @@ These are known by reading.
 - `issuer revoke` signs no shortcut. It makes the newest bundle an urgent decision, and vouches for nothing else of the stolen key.
 - A rotation by an earlier program signs none, and no later one may make up for it. An earlier program also drops the shortcut from a bucket's
   catalog, after which only the spares have it.
-- Radios do not ask, since adverts there are suppressed and share the air. Earlier holders do not answer.
-- Radios make no calls. A call is for routine data, so it spends no reserve, and on a budget it needs `relay=all`.
-- An unasked call is not for the checkpoint, and is not made again before a restart if the uplink is out for its ten minutes.
+- 0.2.0 does not answer `sought` on a radio. A spent budget does not ask for the statement.
+- An unasked call is not made again before a restart if the uplink is out for its ten minutes.
 - [A root that travels alone](bugs/root-alone-stops-a-revocation-from-spreading.md).

@@ -22,6 +22,8 @@ A rateless code needs no transfer: any fresh symbol is as good as another. So th
 
 The 10 ms must be below the 25 ms of queue that a truck's window holds. Otherwise the windows would yield to every newcomer, and nobody would finish.
 
+[The whole job](the-whole-job.md) later changed how long a wait holds, and what transfers get beside a push.
+
 A desk does remember 24 bytes for each guest that has asked in the last seconds: its place in the fair queue, and its turn. Losing that costs nothing.
 
 What stays on links: trucks of 0.2.0, an end that holds back, a payload that the gateway cannot get, and a path that silently drops large frames. So the links' code all stays.

@@ -34,10 +34,34 @@ The last row flatters the radio a little, since the simulator charged nothing fo
   revocation after it, `sat-10s` with a list of 300 KB took 235 s. The issuer now judges the log's age by how fast those 16 releases have added to it.
 - **A release's statement went out only once in 10 s.** A listener that lost it could use none of that release's symbols. A new urgent statement is now repeated after one cycle.
 
-With 300 KB the case is still slower than with 1 MB. Its checkpoint of 145 KB really is new for the first half hour, and is small enough to [arrive with the revocation](beam-units.md#what-was-not-as-simple), so it has most of the beam then.
-On seed 1 it takes 134 s, and 98 with 400 KB, whose checkpoint is too long for that. The gate had failed with 300 KB, and now runs 400 KB. The full 1 MB took 142 s before this work, and was not run again.
-
 On the fresh seeds 9101 to 9108, `sat-5min` has a mean of 4.8 s and `sat-1min` of 17.0.
+
+## A list of 300 KB
+
+Its checkpoint of 141 KB really is new for the first half hour. It is small enough to [arrive with the revocation](beam-units.md#what-was-not-as-simple), so it has 72% of the beam then. The gate failed with 134 s, and was changed to
+run 400 KB, which hid the fault. It runs 300 KB again.
+
+I had blamed the checkpoint, but a trace showed where the other 28% went. A capsule had 24%, and the plain lane 4%. Each capsule sent four shards before the next release ended it, and so was of no use to a truck that lacked five.
+Such a truck spent whole stays on nothing.
+
+| On seed 1, each by itself | C99 |
+|---|---|
+| As it was | 134 |
+| Checkpoints of up to 190 KB go in the stream | 99 |
+| **No capsule unless its release is likely to last twice as long as most listeners need** | 101 |
+
+The second would take the capsules from every quiet list of that size, such as `day-real`'s. The third judges a release's life by the gap before it, or by its own age if that is longer.
+Its figure includes a smaller change: a payload's first anchor now covers the next cycle, where it covered one that was never sent. A busy stream's payload lasts two cycles, and the second had only one anchor.
+Starting at an aligned leaf also saved 45 bytes of each anchor, but 200 blind senders then repeated each other in nearly half of their frames, so that is gone.
+
+| With 300 KB, on seeds 9101 to 9108 | C99 | Mean |
+|---|---|---|
+| Before | 150, 117, 110, 102, 141, 111, 136, 113 | 122 |
+| Now | 110, 95, 85, 95, 93, 95, 85, 94 | **94** |
+
+Seed 1 takes 98 s. The target of 90 is missed, for two causes that traces show. The slowest trucks lack all 24.7 KB of the two hours, which is 61 s of full frames at 10% loss. Each release needs its own statement and anchor, and each goes out about
+twice, which takes 18% of the beam. Dropping the quick repeat loses more symbols instead. It gave 96 s against 99, in the trial with the checkpoint in the stream. And a stay in the first half hour still brings only a fifth of what a later one does, which is the price of the newcomers' ten minutes.
+The full 1 MB was not run again. `sat-5min` and `sat-1min` now have means of 4.9 and 17.8 s.
 
 ## Shards that add up across releases were not built
 
@@ -45,3 +69,5 @@ A truck that lacks 4 KB listens for 11 s, and with a release each minute it must
 against 17.4, and a median of 6.8 against 5.2. By arithmetic, shards that added up would give about 14.
 
 They would need the solver for bands of columns, with each release's statement as a further unknown, and every false shard would run it. A faster stream outgrows a capsule within minutes, and goes by the plain lane anyway.
+
+For `sat-10s` they would save the anchors, proofs and repeated statements, which is a computed 14%. They would not have mended the failure with 300 KB, and a truck could keep none of a minute's unchecked shards on its disk.

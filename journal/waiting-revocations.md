@@ -16,7 +16,12 @@ A command that is paused just before it removes a file can remove that one late.
 
 There is no copy if the disk had no room for it, or if an earlier program proposed the revocation. `next-root` is then the only record, as before.
 
-## Giving one up in a bucket
+## Giving one up
+
+It used to take deleting both files, and in a bucket a rotation as well, since only that told the other machines. `issuer abandon` does all three, and changes no key.
+We did not make the copy the only record. A full disk has no room for it, and 0.2.0's runbook gives a revocation up by deleting the files, which still works.
+
+### In a bucket
 
 Replicas merge by union, so a withdrawal is an entry of its own. It names the revocation by its epoch and the start of its heartbeat key.
 

@@ -1,7 +1,7 @@
 # Where the time goes
 
 The main job is an urgent revocation to a million connected trucks, from four gateways with four cores each, while 8 MB goes to all of them.
-There are two accounts of it: one of release 0.2.0, and [one after the gateway was rebuilt](#after-the-gateway-was-rebuilt).
+There are three accounts of it: one of release 0.2.0, [one after the gateway was rebuilt](#after-the-gateway-was-rebuilt), and [one of the whole job](the-whole-job.md#the-table), with lists, two issuer machines and four gateways.
 
 ## What was run
 
@@ -79,9 +79,29 @@ Waking is 4,930 bytes a truck at 1 Gbit/s, and three round trips. The gateway se
 
 **Why the last were last.** The light trucks' tail fits the repeats: at 2% loss a few of 250,000 lose three pushes in a row, and the call at 4 s brings them in. That was not traced truck by truck.
 The waking crowd overflowed the gateway's sockets by 267,000 datagrams, and a truck that is not let in tries ever less often. A second run had not finished after 45 s, when it was cut off.
-The real nodes are set by the load. Their 16 threads apply every step for 10,000 nodes, while the gateway sends them the same frames as the light trucks.
+The real nodes are set by the load. Their 16 threads apply every step for 10,000 nodes, while the gateway sends them the same frames as the light trucks. [The next section](#the-real-nodes-time) shows that.
 
 **Not measured well.** The scene with all troubles together ran once at full size, at c0312674, with the host short of processor time and the real nodes not yet at low priority. Its 20 revocations took the light trucks 1.6 to 27 s, with a median of 6.3,
 and its waves of waking trucks 10 to 41 s. With 10,000 trucks on the later code, they took 0.4 to 1.9 s, and 2 to 15 s. It needs another run at full size.
 
 **What stands in the way.** Two thirds of the gateway's time is the kernel's, and the node's thread is idle. The repeat's second is most of a revocation's time. For bundles, the uplink is the limit.
+
+## The real nodes' time
+
+Real nodes needed 26 and 62 s for the last revocation of a stream, and light trucks 2. The benchmark now measures the processor time of the real nodes' threads, and of their jobs. These are single runs with 250,000 trucks in all.
+
+| Until 99% have the revocation | The last of 16 in 3 s | The last of 50 a minute | Beside 50 kB |
+|---|---|---|---|
+| Light trucks | 2.0 to 2.2 s | 1.5 to 1.7 s | 2.0 to 2.2 s |
+| 10,000 real nodes, or 625 to a thread | 27 s | 59 s | 4.8 s |
+| One node's processor time meanwhile, and the part that is patching | 28 and 24 ms | 37 and 25 ms | 7.9 and 2.7 ms |
+| That time for 625 nodes | 17 s | 23 s | 4.9 s |
+| **1,000 real nodes** | **2.0 s** | **1.5 s** | **2.0 to 2.4 s** |
+
+So the cause is the load's threads. With a tenth as many nodes on each, and the gateway's crowd as large, real nodes are as quick as light trucks. The processor time is counted only until 3 s after 99% of all trucks, and may leave out the last nodes' patches,
+so the fourth row is a lower bound. A stream brings work faster than 625 nodes on a thread can do it, and the backlog is what the last revocation waits for.
+
+A node needs 1.2 to 3 ms for each step of 400 random bytes. In a profile, most of that was the model of literals, whose table is filled afresh for each step. That is nothing beside a truck's three seconds, so I left it.
+A list's steps are only appended: in the whole job, a real node spent 2 to 3.5 ms on all of them together.
+
+I first blamed the order of the load's jobs. It ran the lowest-numbered node's first, and a node's patch after its work for neighbours. Patches now go first and in turn, and the times did not change.

@@ -86,6 +86,8 @@ fn parse(frame: &[u8]) -> Option<Control> {
     assert!(frame.len() >= FRAME_BYTES || matches!(control, Control::Picks | Control::Wait { .. }));
     assert!(control.to_frame().len() == frame.len());
     let compared = if matches!(control, Control::Poll { .. }) { 5 } else { frame.len() };
-    assert_eq!(control.to_frame()[..compared], frame[..compared]);
+    // Without its word, either kind of echo is a plain one.
+    let start = usize::from(matches!(control, Control::Echo(_)) && frame[0] == 0xF8);
+    assert_eq!(control.to_frame()[start..compared], frame[start..compared]);
     Some(control)
 }

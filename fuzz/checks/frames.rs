@@ -42,6 +42,13 @@ enum Step {
         needed: u8,
         edits: Vec<Option<Edit>>,
     },
+    /// An edited frame as the carrier of a rider.
+    Ridden {
+        link: u8,
+        frame: u16,
+        rider: [u8; 13],
+        edits: Vec<Edit>,
+    },
     /// Chance would never find a payload's tag.
     Request {
         link: u8,
@@ -86,6 +93,10 @@ pub fn frames(data: &[u8]) {
                 for (slice, edit) in slices.into_iter().flatten().zip(edits) {
                     receive(link, &edited(&slice, edit.as_slice()));
                 }
+            }
+            Step::Ridden { link, frame, rider, edits } => {
+                let carrier = edited(&pick(&SCENE.frames, frame)[..], &edits);
+                receive(link, &[&[0x1D, rider.len() as u8], &rider[..], &carrier].concat());
             }
             Step::Request { link, payload, urgent, senders, block, needs, window, stretches } => {
                 let payloads: Vec<_> = SCENE.releases.iter().flat_map(|release| release.payloads()).collect();

@@ -15,7 +15,7 @@ pub fn lists(data: &[u8]) {
     let old = editor.files().base.clone();
     editor.urgent(&given, &known[..5]);
     editor.routine(&[], &known[5..9], 2000);
-    assert!(given.iter().all(|id| editor.contains(id)));
+    assert!(given.iter().all(|id| editor.contains(id) != known[5..9].contains(id)));
 
     let files = [&editor.files().base, &editor.files().urgent].map(|file| Bytes::from(edited(file, &file_damage)));
     let [base, urgent] = files.each_ref().map(|file| ListFile::open(file.clone().into()).ok());

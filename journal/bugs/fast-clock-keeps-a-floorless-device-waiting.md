@@ -1,4 +1,4 @@
-# A clock that was once fast keeps a device without its floor waiting (open)
+# A clock that was once fast keeps a device without its floor waiting (fixed on wires)
 
 - **Scripts:** `fast_clock_keeps_floorless_truck_empty`, `two_fast_clocks_keep_floorless_truck_empty`
 - **Found by:** A model that recorded clients' requests.
@@ -6,7 +6,7 @@
   waited through ten minutes of live heartbeats.
 - **Cause:** A step back of under a day is not believed, so the kept time stays ahead, and a statement is fresh only once it is dated after
   the start by that time.
-- **Fix:** None. A time service ends the wait, and so does running for as long as the clock was fast.
+- **Fix:** On a wire, the device has [a nonce signed](../nonces.md), and both scripts hold. The rest of this entry is about a device that only listens. A time service ends the wait, and so does running for as long as the clock was fast.
 - **What failed:** Nothing was built. The truck sees exactly what a truck sees whose right clock was stepped back an hour, beside a relay
   that replays heartbeats an hour late. That truck must not take them for fresh, which the exhaustive test of the clock requires.
   A second look sought a narrower rule: believe the step if heartbeats were as late before it. That test's own story of a late heartbeat,
@@ -25,7 +25,7 @@
   the wait cannot be shorter either. `a_fast_clock_that_is_put_right_looks_just_like_a_right_one_that_is_put_back_beside_a_slow_relay` runs both on the real clock.
 - **Checked again,** by a model that did not write the above. The claim holds for any device that only listens. On a two-way path, gateways could gather
   devices' random numbers into a tree whose root the heartbeat signs. That would tell the runs apart at a fixed cost to the issuer, so there the claim holds only while devices send
-  nothing towards it. It was not built, since the fault is a wait and never a wrong answer, and `device adopt` now ends it too.
+  nothing towards it. That is now built.
   A third model's reading agrees: the two runs give a listening device the same inputs.
 - **A clock that was over a day fast** is believed again after two heartbeats, which took 65 s in the second script's control. It is not believed if the device has heard
   a date that is over a minute later than the clock's new reading, since [such a date refutes the step](../clocks.md#a-second-reading-of-those-two-runs). An issuer that was once 90 s fast is enough.

@@ -28,4 +28,5 @@ This bug is open, and 0.2.0 has it too. A revocation then comes only as fast as 
   | Size the first window by how much of the last one the next request shows to have arrived | This looks right, but a request is unsigned, so it may only narrow the window. It needs the same survey of 8,000 seeds. |
   | Let a request say which proofs its sender has | It changes the frames, and lengthens each of the many requests. |
 
-- **Test.** `contacts_of_two_seconds_empty_a_spent_radios_reserve` in the lab's `open_bugs.rs` tells a like story, and is expected to fail. It runs the two of its first eight seeds that miss a revocation. We traced only the explorer's run.
+- **Narrowed.** A new revocation may now [overdraw](../ledger.md) until the day has carried half of the budget. One of the first 24 seeds still misses, and we did not trace it. The sender's window grows with what it may spend, so more is probably lost after each contact.
+- **Test.** `contacts_of_two_seconds_empty_a_spent_radios_reserve` in the lab's `spent_radios.rs` runs that seed, and is expected to fail. The test beside it runs two seeds that used to miss. We traced only the explorer's run.

@@ -13,4 +13,5 @@ Script: `gateway_that_skipped_a_revocation_never_fetches_it`.
 - **What fell short.** The first version took calls only from adverts and mirrors. By reading, that left out a gateway behind another, so one with guests now calls unasked.
   The second script then failed behind a mirror: its reader gave each statement once for each head, and the gateway had dropped this one. It now gives it once more as routine.
 - **Cost.** A gateway fetches each revocation that it skipped, once, as routine data, whether or not a truck needs it.
-- **Limits.** `gateways_mirror_lacks_a_skipped_revocations_checkpoint` still fails, as an unasked call is only for the steps.
+- **Later.** An unasked call was only for the steps, which `gateways_mirror_lacks_a_skipped_revocations_checkpoint` showed. Radios made none, and a budget paid for none.
+  [All three are mended](../shortcuts-across-rotations.md#radios-budgets-and-checkpoints), with tests in `skipped_revocations.rs`.

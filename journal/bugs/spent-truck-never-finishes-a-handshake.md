@@ -55,3 +55,5 @@ bytes each time, although it can ask for no symbol yet. Holding those reports ba
 
 [Advances](../advances.md) now pay for such a revocation while the last 24 hours leave room. `spent_truck_is_late_for_a_small_revocation` goes on until that room is spent too.
 The sure refill of 1 MB then brings a computed 1,450 bytes in ten minutes, which is too little.
+
+[One ledger](../ledger.md) ended that, and the script holds. Probes now have a claim of their own, which the rest of a handshake may overdraw, so the trickle has gone, and no echo has to be earned.

@@ -163,10 +163,11 @@ def check(E):
         claim('A9 audit passes an honest log', e['rc'] == 0 == e['export_rc'], e, (e['faults'], e['err'])); have = {(c, v): p for c, v, p in e['lines']}
         for a in acked:
             if a['t1'] < e['t0'] and (a['m'] == 'M') == (e['m'] == 'M') and not lost(a): claim('A8 each acknowledged release has a proven line', (p := have.get((a['c'], a['got']['version']))) == 'proven' or p == 'revoked-key' and any(r['op'] == 'revoke' for r in K['rotate']), a, (e['m'], p))
+    def was_set_back(c, t): return any(x['t0'] < born(l) < x['t'] < t for x in K['set back'] for l in rel[c].values() if not l.get('note'))  # the daemon released a date just after a snapshot
     for e in K['istatus']:
         named = re.findall(r'[\w.-]*\w', ' '.join(re.findall(r'not in its log, of (.*?)\. ', e['err'])))  # once the key is replaced, only the message names the class
         stolen = [c['class'] for c in (e['got'] or {}).get('classes', ()) if c['suspected_theft'] or c['class'] in named]
-        forgot = stolen == ['dis'] and lately(['snapshot'], 0, e['t1'])  # K7: its log does lack that release
+        forgot = stolen and all(c == 'dis' or was_set_back(c, e['t1']) for c in stolen) and lately(['snapshot'], 0, e['t1'])  # K7: its log does lack those releases
         if e['final']: claim('I13 status passes once all is healed', e['rc'] == 0 or forgot, e, e['err'])
         if e['got']:
             claim('K7 no theft is suspected without one', not e['got']['suspected_theft'] or (e['got']['store_failure'] and in_outage(e)) or forgot or stolen and all(apart(c, e['t1']) for c in stolen), e, stolen)
@@ -202,7 +203,11 @@ def check(E):
     def lacks_only(e):  # a parcel from a node that was still fetching; the parcel of a settled node is judged by its own claim
         under_load = max((r['t'] for r in K['round'] if r['t'] < e['t0']), default=0) > max((q['t'] for q in K['quiet'] if q['t'] < e['t0']), default=0)
         rotated = any(r['rc'] <= 0 and e['t0'] - (INF if e.get('old') else 40) < r['t1'] < e['t1'] for r in K['rotate'])
-        def is_outdated(l): m = re.search(r'(\S+): version (\d+) is not active: this device knows of version (\d+), which the file', l); return m and int(m[2]) < int(m[3]) and int(m[3]) in rel[m[1]] and born(rel[m[1]][int(m[3])]) < e['t1']
+        def brings_revocation(c, offered):  # B3 makes an exception for a superseded release that has an urgent version which the device still lacked afterwards
+            x = next((x for x in K['status'] if x['d'] == e['d'] and x['got'] and e['t1'] < x['t0']), None); has = x and x['got']['classes'].get(c, {}).get('version')
+            is_plain = has and not is_delegated(c) and c != 'dis' and not any(a['c'] == c for a in alone) and not any(f['d'] == e['d'] and f['kind'] != 'parcel' and f['t0'] < x['t1'] and e['t0'] < f['t'] for f in K['healed'])
+            return is_plain and offered >> 40 == x['got']['epoch'] and any(l['urgent'] and not l['resigned'] and has < v <= offered for v, l in rel[c].items())
+        def is_outdated(l): m = re.search(r'(\S+): version (\d+) is not active: this device knows of version (\d+), which the file', l); return m and int(m[2]) < int(m[3]) and int(m[3]) in rel[m[1]] and born(rel[m[1]][int(m[3])]) < e['t1'] and not brings_revocation(m[1], int(m[2]))
         def is_fair(l): return (under_load and (is_outdated(l) or 'has yet to activate it (it has' in l or re.search('publish the class again|has had a later decision', l) and (lately(['brestore', 'theft', 'rival'] + ['snapshot'] * ('dis:' in l), 0, e['t1']) or any(x['c'] + ':' in l and x['t0'] < e['t1'] for x in alone)))) or (under_load and l.endswith('the file does not hold all of its bundle')) or (enrolled[e['d']]['check'] and re.search(r'bans: version \d+ is .*/vet ended', l)) or ('the floor was lost' in l and any(f['d'] == e['d'] and f['kind'] in ('floor', 'both') and f['t0'] < e['t1'] for f in K['healed'])) or (under_load and rotated and 'a later root has replaced the key' in l)
         lines = e['err'].strip().splitlines()[len(e['err']) >= 2500:]
         if e['k'] == 'export' and 'lacks the active bundle' in e['err']: return under_load and any(r['t0'] < e['t1'] and e['t0'] - 40 < r['t1'] for r in K['rotate']) or any(f['d'] == e['d'] and f['kind'] == 'cache' and f['t'] < e['t1'] for f in K['fault'])
@@ -234,10 +239,12 @@ def check(E):
     for e in K['healed']: spans[e['d'], e['kind']].append((e['t0'], e['t'], e['c']))
     def during(d, kinds, a, b, c=None): return any(x <= b and a <= y and (c is None or k != 'damage' or cc == c) for k in kinds + ('nodata', 'both') * ('restore' in kinds) + ('adopt',) * ('power' in kinds) for x, y, cc in spans[d, k])
     def life(d, t): return sum(x < t for k in ('wipe',) for x, y, _ in spans[d, k])
-    draws = collections.defaultdict(list); owed = {}
+    draws = collections.defaultdict(list); owed, drawn_at = {}, {}
+    def has_lost_draw(d, since, t): return any(since < x < t and max(b['t'] for b in K['backup'] if b['d'] == d and b['t'] < y) < since for x, y, _ in spans[d, 'both'])  # both folders went back to before it
     for e in K['status'] + [dict(e, t0=e['t'], t1=e['t']) for e in K['settled'] if e['why'] == 'newcomer']:
         if e['got'] and e['got']['first_stage'] and not during(e['d'], ('wipe', 'restore', 'floor', 'power'), e['t0'], e['t1']):
-            x, mine = float(e['got']['first_stage'][:-1]), draws[e['d'], life(e['d'], e['t1'])]; claim('R2 a device draws once', not mine or mine[-1] == x, e, (mine, x)); mine += [x] * (mine[-1:] != [x])
+            x, mine = float(e['got']['first_stage'][:-1]), draws[e['d'], life(e['d'], e['t1'])]; claim('R2 a device draws once', not mine or mine[-1] == x or has_lost_draw(e['d'], drawn_at[e['d']], e['t1']), e, (mine, x))
+            if mine[-1:] != [x]: mine.append(x); drawn_at[e['d']] = e['t1']
     def in_stage(d, t, ro, since=INF, draw=None): share, groups, _ = terms(ro); return share == 100 or bool(groups & set(functools.reduce(operator.iadd, settings(d, 'groups', min(t, since), t), []))) or (float(draw[:-1]) if draw else min(draws[d, life(d, t)] or [0])) <= share
     def floorless(d, t):  # nobody runs `device init` after these faults, so the device may wait again after every start (runbook 12)
         return any(life(d, y) == life(d, t) and x < t for k in ('floor', 'both') for x, y, _ in spans[d, k])
@@ -282,7 +289,7 @@ def check(E):
             if not l: continue
             claim('T3 current is the newest known', s['state'] != 'current' or s['newest_version'] == v, e, c); t = l['issued_unix_ms'] / 1e3
             claim('T2 age is not too low', s['age_s'] is None or e['t0'] - t - .02 <= s['age_s'] or bool(skews) and e['t0'] - dated.get((c, l['issued_unix_ms']), e)['t1'] - .02 <= s['age_s'], e, (c, e['t0'] - t, g['clock'], g['daemon'], s))
-            if g['clock'] == 'unknown' and has_never_run(d, e['t0']): pass
+            if s['age_s'] is None and has_never_run(d, e['t0']): pass
             elif not skew(e['t1'], 1) and not wrong(d, e['t1'], 1) and not wrong(d, e['t1'], -1): claim('T2 age is known and not too high', s['age_s'] is not None and s['age_s'] <= e['t1'] - t + 1, e, (c, e['t1'] - t, g['clock'], s))
             if s['confirmed_age_s'] is not None: claim('T3 confirmed only while newest', e['t0'] - s['confirmed_age_s'] <= superseded_at(c, v) + .02 + min(skew(superseded_at(c, v), 1, c), 90), e, (c, s, superseded_at(c, v)))
         if g.get('faults') is not None and not during(d, ('reload',), e['t0'], e['t1']):

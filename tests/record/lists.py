@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Changes one list from many writers while machines fail, and records what they and the devices' readers are told.
 
-    unshare -nm python3 lists.py DRIFTCAST RECORD [--bucket] [--seed N] [--load SECONDS] [--faults a,b,...]
+    unshare -nm python3 lists.py DRIFTCAST RECORD [--bucket [--weed]] [--secret] [--seed N] [--load SECONDS] [--faults a,b,...]
     python3 lists_check.py RECORD
 
 Each id has a short story of additions and removals and is then left alone, so the end shows what became of every one.
@@ -17,6 +17,7 @@ import os
 import random
 import shutil
 import signal
+import socket
 import struct
 import subprocess
 import sys
@@ -25,11 +26,13 @@ import time
 import traceback
 import urllib.parse
 
-ALL = 'kill,term,pause,cut,power,restore,backup,floor,lose,outage,flaky,brestore,rotate,revoke,damage,nodata,full'
+ALL = 'kill,term,pause,cut,power,restore,backup,floor,lose,outage,flaky,brestore,rotate,revoke,damage,nodata,full,clock,snapshot,theft,evict'
 ap = argparse.ArgumentParser()
 ap.add_argument('program'), ap.add_argument('record'), ap.add_argument('--bucket', action='store_true')
 ap.add_argument('--seed', type=int, default=1), ap.add_argument('--load', type=float, default=60), ap.add_argument('--faults', default=ALL)
 ap.add_argument('--writers', type=int, default=8), ap.add_argument('--stamp-bits', type=int, default=8), ap.add_argument('--ids', type=int, default=3000)
+ap.add_argument('--secret', action='store_true', help='the list is secret, and the gateways have no key')
+ap.add_argument('--weed', action='store_true', help='with --bucket: a real S3 server in place of the mock')
 ap.add_argument('--settle', type=float, default=600, help='how long devices may take to agree')
 A = ap.parse_args()
 RECORD, FAULTS, R, now = os.path.abspath(A.record), A.faults.split(','), random.Random(A.seed), time.time
@@ -57,20 +60,49 @@ def sh(line):
     subprocess.run(line, shell=True, check=True)
 
 
+class Line:
+    """One machine's way to the real S3 server. It has a `Door`'s rule, which it asks about each piece that the machine sends."""
+
+    def __init__(s, machine):
+        s.heal()
+        s.server = socket.create_server(('127.0.0.1', 0), backlog=128)
+        rig.envs[machine] = S3 | {'AWS_ENDPOINT_URL': f'http://127.0.0.1:{s.server.getsockname()[1]}'}
+        thread(s.accept)
+
+    def heal(s):
+        s.rule = lambda: None
+
+    def accept(s):
+        while True:
+            near, far = s.server.accept()[0], socket.create_connection(('127.0.0.1', int(S3['AWS_ENDPOINT_URL'].rpartition(':')[2])))
+            [end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1) for end in (near, far)]
+            thread(s.carry, near, far, lambda: s.rule()), thread(s.carry, far, near, lambda: None)
+
+    def carry(s, source, sink, rule):
+        with contextlib.suppress(OSError):
+            while (piece := source.recv(1 << 16)) and (fate := rule()) in (None, 'lose'):
+                if fate:
+                    source.shutdown(socket.SHUT_WR)
+                sink.sendall(piece)
+        for end in (source, sink):
+            with contextlib.suppress(OSError):
+                end.shutdown(socket.SHUT_RDWR)
+
+
 class Machine:
     def __init__(s, name, kind, port, words):
         s.name, s.kind, s.port, s.words, s.data = name, kind, port, words, f'{name}/data'
-        s.busy, s.commands, s.is_on, s.daemon = threading.Lock(), set(), True, None
+        s.busy, s.commands, s.is_on, s.daemon, s.clock = threading.Lock(), set(), True, None, 0
         sh(f'mkdir {name}; truncate -s 300M {name}.img; mkfs.ext4 -q -m0 {name}.img')
         s.mount()
         importlib.import_module('rigs.base').mounts.append(os.path.abspath(name))
-        s.door = rig.Door(name) if A.bucket and kind == 'issuer' else None
+        s.door = (Line if A.weed else rig.Door)(name) if A.bucket and kind == 'issuer' else None
 
     def mount(s):
         sh(f'mount -o loop,data=writeback,noauto_da_alloc,commit=600,noatime {s.name}.img {s.name}')
 
     def spawn(s, words, **streams):
-        return subprocess.Popen([rig.BIN, *words], env=rig.env([0, 0, s.name]), text=True, **streams)
+        return subprocess.Popen([rig.BIN, *words], env=rig.env([0, 0, s.name], s.clock), text=True, **streams)
 
     def cli(s, *words, text=None):
         """Returns the exit status, which is negative if the machine failed meanwhile, and both outputs."""
@@ -219,6 +251,14 @@ def join(m, other):
     root = json.load(open(f'{other.data}/trust.json'))['roots'][-1]
     keys = [f'--key={key}' for key in glob.glob(f'{other.data}/keys/*.key') if 'root-' not in key and key[:-4].rpartition('-')[2] in root]
     m.must('issuer', 'join', m.data, '--state=s3://fleet/i', '--trust', f'{other.data}/trust.json', *keys)
+    if A.secret:
+        shutil.copy(f'{other.data}/keys/master.key', f'{m.data}/keys')
+
+
+def enrol(m):
+    m.must('device', 'init', m.data, '--trust=trust.json', *[f'--key={m.name}.key'] * (A.secret and m in READERS))
+    if A.secret and m in READERS:
+        open(f'{m.data}/api-token', 'w').write(TOKEN)
 
 
 def dismiss_the_gone(m):
@@ -226,6 +266,28 @@ def dismiss_the_gone(m):
     for gone in json.loads(said or '{}').get('silent_machines', ()):
         if gone['name'].endswith(os.path.abspath(m.data)):
             m.cli('issuer', 'dismiss', m.data, gone['id'])
+
+
+def change_keys(how, m):
+    code, _, error = m.cli('issuer', how, m.data, '--key', 'root.key', '--unheard')
+    rec('rotated', code=code, error=error[-400:])
+    for key in glob.glob(f'{m.data}/keys/*.key'):
+        for other in ISSUERS:
+            if not os.path.exists(to := f'{other.data}/keys/{os.path.basename(key)}'):
+                shutil.copy(key, to + '.new'), os.rename(to + '.new', to), sh(f'sync -f {other.name}')
+
+
+def steal(m, r):
+    """A thief with the release key, and no bucket, gives a gateway a list of his own."""
+    thief, trust = f'thief{r.random()}', f'{m.data}/trust.json'
+    def run(*words, text=None):
+        return subprocess.run([rig.BIN, *words], env=rig.env([0, 0, thief], 60), input=text, capture_output=True, text=True)
+    roots = json.load(open(trust))['roots']
+    keys = [f'--key={key}' for key in glob.glob(f'{m.data}/keys/release-*.key') if key[:-4].rpartition('-')[2] in roots[-1]]
+    steps = [run('issuer', 'join', thief, '--trust', trust, *keys), *(run('list', verb, thief, 'cards', '-', text='stolen') for verb in ('init', 'resume'))]
+    steps += [run('issuer', 'export', thief, f'{thief}.parcel')]
+    code, said, error = DEVICES[0].cli('device', 'import', DEVICES[0].data, f'{thief}.parcel')
+    rec('stolen', epoch=len(roots), code=code, said=(said + error)[-300:], steps=[step.stderr[-200:] * bool(step.returncode) for step in steps])
 
 
 def suffer(kind, m, r):
@@ -248,6 +310,8 @@ def suffer(kind, m, r):
                 shutil.rmtree(m.data + folder)
             if kind == 'restore':
                 copy(f'{m.name}.backup', m.data)
+            if kind == 'nodata' and A.secret:  # the key is lost too
+                enrol(m)
             if kind == 'lose':
                 join(m, next(other for other in ISSUERS if other is not m))
         if m.door:
@@ -262,7 +326,7 @@ def suffer(kind, m, r):
             [copy(f'{m.name}.backup{folder}', m.data + folder) for folder in ('', '.floor')]
             sh(f'nft add element inet f off {{ {m.port} }}')
         linger(r.choice([0, 5])), sh(f'nft delete element inet f off {{ {m.port} }}'), linger(8)
-        m.must('list', 'resume', m.data, 'cards', '-', text=''.join(one.cli('list', 'export', one.data, 'cards')[1] for one in DEVICES))
+        m.must('list', 'resume', m.data, 'cards', '-', text=''.join(one.cli('list', 'export', one.data, 'cards')[1] for one in READERS))
     elif kind == 'damage':
         with contextlib.suppress(OSError, IndexError), open(r.choice(glob.glob(f'{m.data}/active/*')), 'r+b') as file:
             at = r.randrange(len(body := file.read()))
@@ -272,6 +336,8 @@ def suffer(kind, m, r):
         doors, hangs = r.choice([[m.door], [m.door], [one.door for one in ISSUERS]]), r.random() < .3
         for door in doors:
             door.rule = (lambda *_: time.sleep(5 * hangs) or 'cut') if kind == 'outage' else lambda *_: r.choice([None] * 8 + ['lose', 500]) or time.sleep(r.random() / 5)
+        for _ in range(r.choice([0, 0, 2]) * (kind == 'outage')):  # so many that a machine signs a base without the bucket
+            change(r, ids := [r.randbytes(5).hex() for _ in range(2_100)], 'bulk'), recent.extend(ids[:5])
         linger(15), [door.heal() for door in doors]
     elif kind == 'brestore':
         with rig.Door.lock:
@@ -284,12 +350,23 @@ def suffer(kind, m, r):
         sh(f'fallocate -l $(($(df -B1 --output=avail {m.name} | tail -1) - 2000000)) {m.name}/filler; head -c 99M /dev/zero >>{m.name}/filler 2>/dev/null; true')
         linger(8), os.remove(f'{m.name}/filler'), sh(f'sync -f {m.name}')
     elif kind in ('rotate', 'revoke'):
-        code, _, error = m.cli('issuer', kind, m.data, '--key', 'root.key', '--unheard')
-        rec('rotated', code=code, error=error[-400:])
-        for key in glob.glob(f'{m.data}/keys/*.key'):
-            for other in ISSUERS:
-                if not os.path.exists(to := f'{other.data}/keys/{os.path.basename(key)}'):
-                    shutil.copy(key, to + '.new'), os.rename(to + '.new', to), sh(f'sync -f {other.name}')
+        change_keys(kind, m)
+    elif kind == 'evict':
+        code, _, error = m.cli('issuer', 'evict', m.data, str(r.randrange(10_000, 1 << 24)))
+        rec('evicted', code=code, error=error[-400:])
+    elif kind == 'theft':
+        steal(m, r), linger(8), change_keys('revoke', m)
+    elif kind == 'clock':  # S3 refuses a machine whose clock is 15 minutes off
+        for m.clock in r.choice([-1, 1]) * r.choice([5, 600] if m.door else [5, 600, 86_400, 400 * 86_400]), 0:
+            with m.off():
+                rec('clock', m=m.name, role=m.kind, error=m.clock)
+            linger(10 * bool(m.clock))
+    elif kind == 'snapshot':  # both folders go back and keep their inodes, so the machine notices nothing, and the bucket mends it
+        with m.off():
+            [copy(m.data + folder, f'{m.name}.backup{folder}') for folder in ('', '.floor')]
+        linger(8)
+        with m.off():
+            [sh(f'find {m.data}{folder} -mindepth 1 -delete; cp -a {m.name}.backup{folder}/. {m.data}{folder}') for folder in ('', '.floor')]
 
 
 def nemesis(r, machines, kinds, gap_s):
@@ -303,37 +380,46 @@ def nemesis(r, machines, kinds, gap_s):
 
 sh('ip link set lo up; nft add table inet f; nft add set inet f off "{ type inet_service; }"; nft add chain inet f i "{ type filter hook input priority 0; }"')
 sh('nft add rule inet f i udp sport @off drop; nft add rule inet f i udp dport @off drop; nft add rule inet f i meta l4proto udp numgen random mod 100 lt 2 drop')
+if A.weed:
+    importlib.import_module('rigs.weed').bucket()
+    S3 = {name: value for name, value in importlib.import_module('rigs.base').ENV.items() if name.startswith('AWS_')}
 ISSUERS = [Machine(name, 'issuer', port, [rig.link(port, 7010, 7011), f'--write-api={port}', '--write-tokens=tokens', f'--list-batch={BATCH_S}s']) for name, port in [('A', 7000), ('B', 7001)][:1 + A.bucket]]
 DEVICES = [Machine(name, 'device', port, [f'--api={port}', '--trust=trust.json', *words]) for name, port, *words in [
     ('g0', 7010, rig.link(7010)), ('g1', 7011, rig.link(7011), '--serve=127.0.0.1:8080'), ('t0', 7020, rig.link(7020, 7010)), ('t1', 7021, rig.link(7021, 7010, 7011)),
     ('t2', 7022, rig.link(7022, 7020), '--class=cards', '--memory-mb=32'), ('h0', 7023, '--link=http://127.0.0.1:8080/')]]
+READERS = DEVICES[2 * A.secret:]
 first, untouched = ISSUERS[0], [new_id(R) for _ in range(A.ids)]
 FIRST, recent = set(untouched), untouched[:1]
 first.must('issuer', 'init', first.data, f'--stamp-bits={A.stamp_bits}', *['--state=s3://fleet/i'] * A.bucket)
 shutil.copy(f'{first.data}/trust.json', '.'), shutil.move(glob.glob(f'{first.data}/keys/root-*')[0], 'root.key')
+[first.must('issuer', 'device-key', first.data, str(m.port), f'{m.name}.key') for m in READERS * A.secret]
 [join(m, first) for m in ISSUERS[1:]]
-first.must('list', 'init', first.data, 'cards', '-', '--verbatim', text='\n'.join(untouched))
+first.must('list', 'init', first.data, 'cards', '-', '--verbatim', *['--secret'] * A.secret, text='\n'.join(untouched))
 TOKEN = first.must('list', 'token', 'tokens', 'load', '--add=cards', '--remove=cards', '--urgent-per-day=1000000').strip()
 rec('run', arguments=vars(A), first=untouched, batch_s=BATCH_S)
-[m.must('device', 'init', m.data, '--trust=trust.json') for m in DEVICES], [sh(f'sync -f {m.name}') for m in ISSUERS + DEVICES]
+[enrol(m) for m in DEVICES], [sh(f'sync -f {m.name}') for m in ISSUERS + DEVICES]
 [m.start() for m in ISSUERS + DEVICES], loading.set(), reading.set()
-readers = [thread(reader, m, random.Random(R.random())) for m in DEVICES]
+readers = [thread(reader, m, random.Random(R.random())) for m in READERS]
 load = [thread(writer, random.Random(R.random())) for _ in range(A.writers)]
-load += [thread(nemesis, random.Random(R.random()), DEVICES, 'kill term pause cut cut power power restore floor nodata damage damage full'.split(), 3) for _ in range(2)]
-load += [thread(nemesis, random.Random(R.random()), ISSUERS, 'kill term pause cut power power restore floor rotate revoke full'.split() + 'outage outage outage flaky brestore lose'.split() * A.bucket + ['backup'] * (not A.bucket), 3)]
+load += [thread(nemesis, random.Random(R.random()), DEVICES, 'kill term pause cut cut power power restore floor nodata damage damage full clock'.split(), 3) for _ in range(2)]
+load += [thread(nemesis, random.Random(R.random()), ISSUERS, 'kill term pause cut power power restore floor rotate revoke full clock theft'.split() + 'outage outage outage flaky lose snapshot'.split() * A.bucket + ['brestore'] * (A.bucket and not A.weed) + ['backup'] * (not A.bucket) + ['evict'] * 3 * A.secret, 3)]
 time.sleep(A.load), loading.clear(), [one.join() for one in load], rec('quiet')
 
 
 def all_agree():
     time.sleep(2)
     wanted = export(first)
-    return wanted is not None and all(export(m) == wanted for m in ISSUERS[1:] + DEVICES)
+    return wanted is not None and not any(m.cli('issuer', 'status', m.data)[0] for m in ISSUERS) and all(export(m) == wanted for m in ISSUERS[1:] + READERS)
 
 
 rig.until(all_agree, A.settle), reading.clear(), [one.join() for one in readers]
 for m in ISSUERS:
     code, _, error = m.cli('issuer', 'status', m.data)
     rec('status', m=m.name, code=code, error=error[-1000:])
-[export(m, is_final=True) for m in ISSUERS + DEVICES]
+[export(m, is_final=True) for m in ISSUERS + READERS]
+if A.secret:  # only the ids with a slash are stored as text
+    for path in [*glob.glob(f'{RECORD}.*.log'), *glob.glob('g?/**', recursive=True)]:
+        if 'Bä/'.encode() in (rig.read(path) or b''):
+            rec('trouble', text=f'{path} has an id in clear')
 [rec('trouble', text=line) for log in glob.glob(f'{RECORD}.*.log') for line in open(log, errors='replace') if 'panicked' in line]
 rec('end')

@@ -33,7 +33,7 @@ def check(events):
 
     def is_promised(e):
         """Whether it was acknowledged, and not with the warning that only a machine which was then lost had it."""
-        return e['fate'] == 'done' and not (e['got']['only_here'] and suffered(['lose'], e['t0'], e['t1'] + SIGNING_S, e['m']))
+        return e['fate'] == 'done' and not (e['got']['only_here'] and suffered(['lose', 'snapshot'], e['t0'], e['t1'] + SIGNING_S, e['m']))
 
     def is_safe(e):
         """The only machine's backup lacks what came after it. Devices may have that, but nothing says that they do."""
@@ -46,7 +46,7 @@ def check(events):
 
     def has_surely_seen(state, added):
         is_shared = not state['alone'] and not added['got'].get('only_here') and not suffered(['brestore'], added['t0'], state['s1'])
-        is_here = state['by'] == added['m'] and not suffered(['lose'], added['t0'], state['s1'], added['m'])
+        is_here = state['by'] == added['m'] and not suffered(['lose', 'snapshot'], added['t0'], state['s1'], added['m'])
         return added['fate'] == 'done' and added['t1'] < state['s0'] and (is_here or is_shared or added is founding)
 
     def must_be_clear(one):
@@ -60,11 +60,22 @@ def check(events):
     def listed(export):
         return first.difference(export['less']).union(export['more'])
 
+    def believes_a_thief(e):
+        """Whether a theft had begun, and the device had yet to show a base of the keys that ended it. Its version may be the urgent part's."""
+        epoch = max((theft['epoch'] for theft, fault in thefts if fault['t0'] < e['t1']), default=0)
+        return epoch > 0 and not any(it['t1'] < e['t0'] and it['version'] >> 40 > epoch for it in from_true_base[e['m']])
+
+    from_true_base = collections.defaultdict(list)  # the thief's has none of the first ids
+    for e in of['lookup']:
+        if e['listed'] and e['version'] and changes[e['id']] == [founding] and all(it['version'] >> 40 < e['version'] >> 40 for it in from_true_base[e['m']]):
+            from_true_base[e['m']].append(e)
+    thefts = list(zip(of['stolen'], (f for f in of['fault'] if f['kind_of'] == 'theft')))
     for e in of['trouble']:
         claim('nothing crashes', False, e['text'])
     claim('the run ends', bool(of['end']))
     for e in of['add'] + of['remove']:
         is_hurt = suffered({f['kind_of'] for f in of['fault']} - {'cut'}, e['t0'] - 2, e['t1'], None if has_bucket and e['k'] == 'remove' else e['m'])
+        is_hurt |= has_bucket and suffered(['revoke', 'theft'], e['t0'], e['t1'])  # the other machine has yet to be given the new key
         claim('a sound machine takes a change', e['fate'] == 'done' or is_hurt or (e['k'] == 'remove' and e['state']['alone']), e)
         if e['fate'] == 'done' and e['got']['only_here']:
             claim('only a machine without its bucket says so', has_bucket, e)
@@ -72,6 +83,7 @@ def check(events):
     for e in finals:
         claim('all agree at the end', e['code'] == 0 and listed(e) == listed(finals[0]), e['m'], e['error'], [story(one) for one in sorted(listed(e) ^ listed(finals[0]))[:3]])
         ids = listed(e)
+        claim('only an id that was added is listed', 'stolen' not in ids, e['m'])
         for one in list(changes) if e['code'] == 0 else ():
             if standing(one, e['t1']):
                 claim('no addition is lost, or undone by a removal that had not seen it', one in ids, e['m'], story(one))
@@ -81,11 +93,11 @@ def check(events):
         claim('status passes at the end', e['code'] == 0, e)
 
     groups = [e['ids'] for e in of['add'] if len(e['ids']) > 1]
-    exports = [e for e in of['export'] if e['role'] == 'device' and e['code'] == 0]
+    exports = [e for e in of['export'] if e['role'] == 'device' and e['code'] == 0 and not believes_a_thief(e)]
     for e in exports:
         more = set(e['more'])
         claim('a device shows no part of a change', all(len(more.intersection(ids)) in (0, len(ids)) for ids in groups), e['m'], e['t1'])
-        claim('only an id that was added is listed', all(any(c['k'] == 'add' and c['t0'] < e['t1'] for c in changes[one]) for one in more), e['m'], e['t1'])
+        claim('only an id that was added is listed', all(any(c['k'] == 'add' and c['t0'] < e['t1'] for c in changes[one]) for one in more - {'stolen'}), e['m'], e['t1'])
         claim('a device keeps the first ids', not any(founding in standing(one, e['t1']) for one in e['less']), e['m'], e['t1'])
 
     # When each device first showed an id as listed
@@ -100,14 +112,14 @@ def check(events):
 
     for e in exports:
         more = set(e['more'])
-        lost = [one for (machine, one) in shown if machine == e['m'] and one not in more and one not in first and must_keep(one, e)]
+        lost = [one for (machine, one) in shown if machine == e['m'] and one not in more and one not in first and one != 'stolen' and must_keep(one, e)]
         claim('a device never clears an id that it has listed, unless that was removed', not lost, e['m'], round(e['t1'] % 1e4, 2), len(lost), [story(one) for one in lost[:2]])
     for e in of['lookup']:
         one, when = e['id'], (e['m'], round(e['t1'] % 1e4, 2), e['version'])
         claim('the status matches the answer', e['code'] == ({True: 1, False: 0, None: 3} if e['via'] == 'cli' else {True: 200, False: 200, None: 503})[e['listed']], e)
         if e['listed']:
             claim('only an id that was added is listed', any(c['k'] == 'add' and c['t0'] < e['t1'] for c in changes[one]), when, story(one))
-        elif e['listed'] is False:
+        elif e['listed'] is False and not believes_a_thief(e):
             claim('a device never clears an id that it has listed, unless that was removed', not must_keep(one, e), when, story(one))
             claim('a device keeps the first ids', founding not in standing(one, e['t1']), when, story(one))
             claim('a list that lacks an urgent change clears no id', not e['lacks'], when)

@@ -574,6 +574,7 @@ def rotate(*more, op='rotate', kill=None):
             if not os.path.exists(to := 'B/keys/' + os.path.basename(k)): shutil.copy(k, 'B.key'); os.rename('B.key', to)
     if r['rc'] == 0 and 'A' in N and 'A' not in DISKS: backup(N['A'])
 def backup(n):  # a snapshot: the daemon stands still, and no command runs
+    rec('backup', d=n.name)
     if n.kind == 'issuer': using[n.name].take()
     n.p.send_signal(signal.SIGSTOP); copy(n.name, n.name + '.bak'); copy(n.name + '.floor', n.name + '.floor.bak'); n.p.send_signal(signal.SIGCONT)
     if n.kind == 'issuer': using[n.name].give()

@@ -21,10 +21,10 @@ pub trait ReadAt: Send + Sync {
 
 /// A run of bytes, in memory or in an open file. Cloning it copies none of them, and [`Read`] consumes it.
 #[derive(Clone)]
-pub struct Blob(Place);
+pub struct Blob(Backing);
 
 #[derive(Clone)]
-enum Place {
+enum Backing {
     Memory(Bytes),
     File(Arc<dyn ReadAt>, Range<u64>),
 }
@@ -32,14 +32,14 @@ enum Place {
 impl Blob {
     /// The first `len` bytes of `file`.
     pub fn in_file(file: impl ReadAt + 'static, len: u64) -> Self {
-        Self(Place::File(Arc::new(file), 0..len))
+        Self(Backing::File(Arc::new(file), 0..len))
     }
 
     /// How many bytes it has.
     pub fn len(&self) -> u64 {
         match &self.0 {
-            Place::Memory(bytes) => bytes.len() as u64,
-            Place::File(_, range) => range.end - range.start,
+            Backing::Memory(bytes) => bytes.len() as u64,
+            Backing::File(_, range) => range.end - range.start,
         }
     }
 
@@ -53,8 +53,8 @@ impl Blob {
         let end = range.end.min(self.len());
         let start = range.start.min(end);
         Self(match &self.0 {
-            Place::Memory(bytes) => Place::Memory(bytes.slice(start as usize..end as usize)),
-            Place::File(file, range) => Place::File(file.clone(), range.start + start..range.start + end),
+            Backing::Memory(bytes) => Backing::Memory(bytes.slice(start as usize..end as usize)),
+            Backing::File(file, range) => Backing::File(file.clone(), range.start + start..range.start + end),
         })
     }
 
@@ -75,14 +75,14 @@ impl Blob {
     /// Reads all of it into memory.
     pub fn to_bytes(&self) -> io::Result<Bytes> {
         match &self.0 {
-            Place::Memory(bytes) => Ok(bytes.clone()),
-            Place::File(file, range) => file.read_at(range.clone()),
+            Backing::Memory(bytes) => Ok(bytes.clone()),
+            Backing::File(file, range) => file.read_at(range.clone()),
         }
     }
 
     /// Its SHA-256, worked out a piece at a time.
     pub fn sha256(&self) -> io::Result<[u8; 32]> {
-        if let Place::Memory(bytes) = &self.0 {
+        if let Backing::Memory(bytes) = &self.0 {
             return Ok(memo::sha256(bytes));
         }
         let mut hasher = Sha256::new();
@@ -125,7 +125,7 @@ impl Read for Blob {
 
 impl From<Bytes> for Blob {
     fn from(bytes: Bytes) -> Self {
-        Self(Place::Memory(bytes))
+        Self(Backing::Memory(bytes))
     }
 }
 

@@ -14,5 +14,5 @@ pub fn cut<const N: usize>(parts: &[&[u8]]) -> [u8; N] {
         hasher.update(part);
     }
     let digest = hasher.finalize();
-    std::array::from_fn(|i| digest[i])
+    core::array::from_fn(|i| digest[i])
 }

@@ -1,10 +1,12 @@
 //! The small value types that name things and tell the time.
 
-use std::collections::BTreeSet;
-use std::fmt;
-use std::ops::Add;
-use std::str::FromStr;
-use std::sync::Arc;
+use alloc::collections::BTreeSet;
+use alloc::format;
+use alloc::string::String;
+use alloc::sync::Arc;
+use core::fmt;
+use core::ops::Add;
+use core::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +47,11 @@ impl ClassName {
     /// Whether a device that takes `names` takes this class. Taking a list is taking both of its classes.
     pub fn is_among(&self, names: &BTreeSet<Self>) -> bool {
         names.contains(self) || self.list_of().is_some_and(|list| names.contains(&list))
+    }
+
+    /// The name that people know it by. Both classes of a list have the list's.
+    pub fn shown(&self) -> &str {
+        self.0.strip_suffix(URGENT_PART).unwrap_or(&self.0)
     }
 
     /// The list whose urgent changes this class carries, if it is such a class.

@@ -3,8 +3,13 @@
 //! Programs reach all of this through `driftcast-core`.
 
 #![deny(missing_docs)]
+#![cfg_attr(not(feature = "std"), no_std)]
 
+extern crate alloc;
+
+#[cfg(feature = "std")]
 mod blob;
+#[cfg(feature = "std")]
 pub mod cancel;
 pub mod encoding;
 pub mod hash;
@@ -13,8 +18,10 @@ mod limits;
 pub mod memo;
 pub mod memory;
 
+#[cfg(feature = "std")]
 pub use blob::{Blob, ReadAt};
+#[cfg(feature = "std")]
 pub use cancel::is_cancelled;
 pub use hash::sha256;
 pub use ids::{BadClassName, Boot, ClassId, ClassName, Now, Timestamp, Uptime, Version};
-pub use limits::{MAX_BUNDLE_BYTES, MAX_CLASSES, MIN_MTU};
+pub use limits::{MAX_BUNDLE_BYTES, MAX_CLASSES, MAX_SMALL_BUNDLE_BYTES, MAX_SMALL_LOG_BYTES, MIN_MTU};

@@ -88,5 +88,5 @@ pub use driftcast_base::{
     Uptime, Version, is_cancelled, memory, sha256,
 };
 use driftcast_base::{cancel, encoding, hash, memo};
-pub use driftcast_format::{capsule, parcel, payload, statement, storage, wire};
+pub use driftcast_format::{capsule, parcel, payload, secret, statement, storage, wire};
 pub use driftcast_patch::{self as patch, log};

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::node::{ClassState, ClassStatus, Progress, Status};
 use crate::patch::list::{self, Finding, Id, ListError, ListFile, Part};
+use crate::secret::Secrets;
 use crate::{Blob, ClassName, Version};
 
 /// What a device says of an id.
@@ -20,6 +21,8 @@ pub struct Answer {
     pub confirmed_age_s: Option<f64>,
     /// Whether the device knows of changes that it does not have yet, such as a mass revocation that is still arriving.
     pub is_behind: bool,
+    /// Whether the list is secret, so that not everyone may be given the answer.
+    pub is_secret: bool,
 }
 
 /// Whether an id is in a list.
@@ -42,6 +45,9 @@ pub enum Doubt {
     /// The device's settings leave the list out.
     #[error("this device does not take the list")]
     NotTaken,
+    /// The list is secret, and the device is evicted or has no key for it, or the caller may not read its files.
+    #[error("the list is secret, and this device is evicted or has no key for it, or this user may not read it")]
+    NoKey,
     /// The issuer has ended the list.
     #[error("the list is retired")]
     Retired,
@@ -91,15 +97,16 @@ impl ListReader {
 
     /// Takes up the versions that `status` calls active. `open` gives the active file of a class. Of a file that has only
     /// grown, only the end is read.
-    pub fn follow(&mut self, status: &Status, open: impl Fn(&ClassName) -> io::Result<Blob>) {
+    pub fn follow(&mut self, status: &Status, secrets: &Secrets, open: impl Fn(&ClassName) -> io::Result<Blob>) {
         for Followed { class, status: own, file } in &mut self.parts {
             let Some(class) = class else { continue };
             *own = status.classes.get(class).cloned();
             let earlier = file.take().and_then(Result::ok);
             let signed = own.iter().filter(|own| own.is_list).find_map(|own| own.sha256.as_ref().zip(own.bytes));
-            *file = signed.map(|(sha256, len)| {
-                let sha256 = hex::FromHex::from_hex(sha256).map_err(|_| ListError::Damaged)?;
-                ListFile::signed(earlier, &sha256, || Ok(open(class)?.slice(0..len)))
+            let cipher = own.as_ref().and_then(|own| own.cipher(class, secrets));
+            *file = signed.zip(cipher).map(|((sha256, len), cipher)| {
+                let is_signed = |found| hex::encode(cipher.hash(found)) == *sha256;
+                ListFile::signed(earlier, is_signed, || Ok(open(class)?.slice(0..len)))
             });
         }
     }
@@ -141,14 +148,20 @@ impl ListReader {
         let is_behind = statuses().flatten().any(|status| status.newest_version > status.version)
             || base.zip(urgent).is_some_and(|(base, urgent)| base.mark() < urgent.mark());
         let version = statuses().flatten().filter_map(|status| status.version).max();
-        Answer { verdict, version, confirmed_age_s, is_behind }
+        let is_secret = statuses().flatten().any(|status| status.secret.is_some());
+        Answer { verdict, version, confirmed_age_s, is_behind, is_secret }
     }
 
     /// Why no id can be called clear, whatever the list's age.
     pub fn doubt(&self) -> Option<Doubt> {
         let [base, urgent] = self.files();
         let is_base_too_old = base.zip(urgent).is_some_and(|(base, urgent)| !urgent.completes(base));
-        self.parts.iter().find_map(Followed::doubt).or(is_base_too_old.then_some(Doubt::LacksUrgent))
+        let lacks_key = self.parts.iter().flat_map(|part| &part.status).any(|it| it.state == ClassState::NoKey);
+        match self.parts.iter().find_map(Followed::doubt).or(is_base_too_old.then_some(Doubt::LacksUrgent)) {
+            // No wait will bring what the device cannot read.
+            Some(Doubt::LacksUrgent | Doubt::Missing) if lacks_key => Some(Doubt::NoKey),
+            doubt => doubt,
+        }
     }
 
     /// Each id that is listed, if both files are here. [`Self::doubt`] says whether there may be more.
@@ -170,6 +183,8 @@ impl Followed {
         match (&self.file, status.state) {
             (None, ClassState::Relaying) => Some(Doubt::NotTaken),
             (None, ClassState::Retired) => Some(Doubt::Retired),
+            (None, ClassState::NoKey) => Some(Doubt::NoKey),
+            (None, _) if status.is_list && status.secret.is_some() => Some(Doubt::NoKey),
             (None, _) if status.version.is_some() => Some(Doubt::NotAList),
             (None, _) => Some(Doubt::Missing),
             (Some(Err(error)), _) => Some(Doubt::Damaged(*error)),
@@ -220,6 +235,7 @@ impl ListParts {
             version: newer.and_then(|part| part.version),
             removed_version: parts.clone().filter_map(|part| part.removed_version).max(),
             sha256: newer.and_then(|part| part.sha256.clone()),
+            secret: parts.clone().find_map(|part| part.secret.clone()),
             bytes: is_whole.then(|| parts.clone().filter_map(|part| part.bytes).sum()),
             issued_unix_s: newer.and_then(|part| part.issued_unix_s),
             active_since_unix_s: newer.and_then(|part| part.active_since_unix_s),

@@ -9,7 +9,8 @@ use sha2::{Digest, Sha256};
 
 use crate::memo;
 use crate::payload::PayloadId;
-use crate::statement::{Draw, Release, Trust};
+use crate::secret::{GenerationId, KEY_CLASS, Secrets};
+use crate::statement::{Draw, Release, ReleaseBody, Trust};
 use crate::{Blob, Boot, ClassName, Timestamp, Version};
 
 /// Names an object that the node keeps. All of them can be fetched or rebuilt, and are checked when read.
@@ -45,6 +46,32 @@ pub enum Draft {
     Payload(PayloadId),
     /// The bundle that is to become active in a class.
     Bundle(ClassName),
+    /// The same for a secret class, which not everyone may read.
+    SecretBundle(ClassName),
+}
+
+impl ReleaseBody {
+    /// Where its bundle is written.
+    pub fn draft(&self) -> Draft {
+        let draft = if self.generation().is_some() { Draft::SecretBundle } else { Draft::Bundle };
+        draft(self.class.clone())
+    }
+
+    /// The generation whose secret is needed to make or verify its bundle. A retirement needs none, so that it reaches an
+    /// evicted device too.
+    pub fn generation(&self) -> Option<GenerationId> {
+        self.secret.filter(|_| !self.retires)
+    }
+
+    /// Whether it is of the class that carries the keys of secret classes.
+    pub fn is_keys(&self) -> bool {
+        self.class.as_str() == KEY_CLASS
+    }
+
+    /// Whether bytes with this SHA-256 are its bundle. Without the secret of its generation, none are.
+    pub fn has_hash(&self, sha256: [u8; 32], secrets: &Secrets) -> bool {
+        secrets.cipher(&self.class, self.generation()).is_some_and(|cipher| cipher.hash(sha256) == self.sha256)
+    }
 }
 
 /// Why the store did not do what was asked. The text is for the operator.
@@ -129,6 +156,11 @@ pub trait Storage: Send + Sync {
         false
     }
 
+    /// What the device can read of secret classes. Only an activation of the key class changes that.
+    fn secrets(&self) -> Secrets {
+        Secrets::default()
+    }
+
     /// Whether a bundle of this class must pass [`Self::run_check`] before it becomes active.
     fn has_check(&self, _class: &ClassName) -> bool {
         false
@@ -179,6 +211,11 @@ pub trait Storage: Send + Sync {
         Ok(())
     }
 
+    /// Keeps the revocations that the device has given up where the floor is, so that they outlast a restore of the rest.
+    fn save_given_up(&self, _bytes: Bytes) -> Result<(), StorageError> {
+        Ok(())
+    }
+
     /// Keeps [`Floor::complete_since`]. A store that does not makes each new class wait for a fresh statement.
     fn save_complete_since(&self, _date: Option<Timestamp>) -> Result<(), StorageError> {
         Ok(())
@@ -200,8 +237,8 @@ pub struct VerifiedBundle {
 
 impl VerifiedBundle {
     /// `None` unless the bytes are the release's bundle.
-    pub fn check(release: Release, bytes: Bytes) -> Option<Self> {
-        (bytes.len() as u64 == release.len && memo::sha256(&bytes) == release.sha256).then_some(Self {
+    pub fn check(release: Release, bytes: Bytes, secrets: &Secrets) -> Option<Self> {
+        (bytes.len() as u64 == release.len && release.has_hash(memo::sha256(&bytes), secrets)).then_some(Self {
             release,
             bytes: Some(bytes),
             appended: None,
@@ -210,10 +247,16 @@ impl VerifiedBundle {
 
     /// `None` unless the bundle of `base`, which `hashed` has been given, and then `added` are the release's bundle.
     #[doc(hidden)]
-    pub fn appending(release: Release, base: &Release, hashed: Sha256, added: Bytes) -> Option<Self> {
+    pub fn appending(
+        release: Release,
+        base: &Release,
+        hashed: Sha256,
+        added: Bytes,
+        secrets: &Secrets,
+    ) -> Option<Self> {
         let whole = hashed.clone().chain_update(&added);
-        let is_signed = hashed.finalize() == base.sha256
-            && whole.clone().finalize() == release.sha256
+        let is_signed = base.has_hash(hashed.finalize().into(), secrets)
+            && release.has_hash(whole.clone().finalize().into(), secrets)
             && base.len + added.len() as u64 == release.len;
         is_signed.then(|| Self { release, bytes: Some(added), appended: Some((base.clone(), whole).into()) })
     }
@@ -231,8 +274,8 @@ impl VerifiedBundle {
 
     /// `sha256` is that of the release's length of bytes, as they were written to the draft.
     #[doc(hidden)]
-    pub fn drafted(release: Release, sha256: [u8; 32]) -> Option<Self> {
-        (sha256 == release.sha256).then_some(Self { release, bytes: None, appended: None })
+    pub fn drafted(release: Release, sha256: [u8; 32], secrets: &Secrets) -> Option<Self> {
+        release.has_hash(sha256, secrets).then_some(Self { release, bytes: None, appended: None })
     }
 
     /// Call it once the bytes have been written to the draft.
@@ -321,6 +364,10 @@ pub struct Recovered {
     pub fountain: Option<Bytes>,
     /// What [`Storage::save_clock`] was last given, unchecked.
     pub spare_clock: Option<Bytes>,
+    /// What [`Storage::save_given_up`] was last given, unchecked.
+    pub given_up: Option<Bytes>,
+    /// As [`Storage::secrets`].
+    pub secrets: Secrets,
     /// The driver fills this in, since a store does not know it.
     pub boot: Boot,
     /// The driver fills this in too: each `Job::memory_risk` that a program died in.
@@ -345,7 +392,9 @@ impl Recovered {
             notes,
             heard: None,
             fountain: None,
+            secrets: Secrets::default(),
             spare_clock,
+            given_up: None,
             boot,
             fatal,
         }

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use driftcast_format::statement::{Program, StatementError};
-use driftcast_format::{ClassName, MAX_BUNDLE_BYTES, MAX_CLASSES, MIN_MTU, Version};
+use driftcast_format::{ClassName, MAX_BUNDLE_BYTES, MAX_CLASSES, MAX_SMALL_BUNDLE_BYTES, MIN_MTU, Version};
 use driftcast_store::StoreError;
 
 use crate::MAX_NAMES;
@@ -23,6 +23,8 @@ pub(crate) const OUTRUN: &str = "other writers keep coming first";
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message describes it")]
 pub enum IssuerError {
+    #[error(transparent)]
+    Secret(#[from] crate::SecretRefusal),
     #[error(transparent)]
     Opa(#[from] crate::guard::opa::Refusal),
     #[error(transparent)]
@@ -89,6 +91,18 @@ pub enum IssuerError {
     SmallMtu(usize),
     #[error("the bundle has {0} bytes, and the limit is {MAX_BUNDLE_BYTES}")]
     TooLarge(u64),
+    #[error(
+        "{0} is for small devices, which take at most {MAX_SMALL_BUNDLE_BYTES} bytes, and the bundle has {1}. Shorten it, or \
+         publish it with --small=false, which leaves those devices on the bundle that they have"
+    )]
+    TooLargeForSmall(ClassName, u64),
+    #[error(
+        "the new root could have {bytes} bytes, and lists {names} class names. The small devices that take {class} can follow \
+         at most {} bytes and {} names. Give it fewer keys, approvers or delegated classes, or first end that class's mark",
+        driftcast_format::statement::RecentTrust::KEPT_BYTES,
+        driftcast_format::statement::RecentTrust::KEPT_NAMES
+    )]
+    RootTooLongForSmall { class: ClassName, bytes: usize, names: usize },
     #[error("a fleet has at most {MAX_CLASSES} classes, so {0} cannot be added")]
     TooManyClasses(ClassName),
     #[error(
@@ -252,12 +266,12 @@ pub enum IssuerError {
     Unsealed,
     #[error(
         "a revocation of keys waits in {}, and this root would cancel it. Have that one signed and accepted, or run \
-         `driftcast issuer revoke` again. Only if no key was stolen, delete {}", all_of(.0), all_of(.0)
+         `driftcast issuer revoke` again. Only if no key was stolen, run `driftcast issuer abandon`", all_of(.0)
     )]
     RevocationWaits(Vec<PathBuf>),
     #[error(
-        "a revocation of keys waits, and this one would replace it and do less. Run `driftcast issuer revoke` with \
-         {flags} too. Only if that was a mistake, delete {}",
+        "a revocation of keys waits in {}, and this one would replace it and do less. Run `driftcast issuer revoke` with \
+         {flags} too. Only if that was a mistake, run `driftcast issuer abandon`",
         all_of(paths)
     )]
     RevokesLess { paths: Vec<PathBuf>, flags: String },
@@ -266,6 +280,13 @@ pub enum IssuerError {
          and accepted there, or run `driftcast issuer revoke`, which takes every option of `rotate`"
     )]
     RevocationAnnounced,
+    #[error(
+        "another machine of this bucket has proposed a revocation of keys. Abandon it on that machine, or run \
+         `driftcast issuer revoke` if that machine is lost"
+    )]
+    OthersRevocation,
+    #[error("no revocation of keys is waiting")]
+    NoRevocationWaits,
     #[error(
         "an earlier program left a root in {}, which does not say whether it is a revocation of keys. If a key was \
          stolen, run `driftcast issuer revoke`. Otherwise have that root signed and accepted, or delete the file", .0.display()

@@ -362,8 +362,8 @@ impl Issuer {
 
     /// Reserves versions for this [named](Self::on_machine) machine to use while it is cut off from its shared store.
     /// Every write to that store does so too.
-    pub fn claim_lane(&self) -> Result<()> {
-        self.change(|state| self.0.claim_lane(state))
+    pub fn claim_stripe(&self) -> Result<()> {
+        self.change(|state| self.0.claim_stripe(state))
     }
 
     /// Makes this [named](Self::on_machine) machine a standby of its shared store. It may then sign without the store,
@@ -518,8 +518,7 @@ impl Issuer {
             }
             accepted => accepted,
         }?;
-        // If that fails, any daemon or `tend_lists` does it.
-        lists.iter().for_each(|list| drop(list.tend()));
+        lists.finish();
         // Whoever next writes to the store dates what this leaves undated.
         let _ = self.0.cached().and_then(|state| arrivals::conclude(&self.0, &arrivals::undated(&state), || Ok(())));
         Ok(rotation)

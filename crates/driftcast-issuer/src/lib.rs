@@ -40,6 +40,7 @@
 //! | release in stages, or on a date | [`Issuer::stage`], [`Issuer::promote`], [`Issuer::halt`], [`Issuer::sign_due`] |
 //! | decide a class that needs several people | [`approval`] |
 //! | change a set of ids, one at a time | [`lists`] |
+//! | keep a class secret, and cut a device off | [`Issuer::begin_secrets`], [`Issuer::secretly`], [`Issuer::device_key`], [`Issuer::evict`] |
 //! | accept the outcome of a conflict | [`Issuer::settle`] |
 //! | change the keys | [`Issuer::propose`], [`Proposal::sign`], [`Issuer::accept`] |
 //! | drive a relay node | [`Feed`] |
@@ -67,6 +68,7 @@ mod outbox;
 mod publish;
 mod replica;
 mod roots;
+mod secrets;
 mod setup;
 mod stamp;
 pub mod store;
@@ -104,6 +106,7 @@ pub use roots::proposal::Proposal;
 pub use roots::revocation::{Candidate, Fate, Revocation};
 pub use roots::rotate::Rotation;
 pub use roots::waiting::UnmetRevocation;
+pub use secrets::{Eviction, Keys, SecretRefusal};
 pub use setup::{Joining, Setup};
 
 /// How many classes devices keep track of in one epoch, counting those that have ended.

@@ -390,6 +390,7 @@ fn new_machine(disk: Arc<dyn Disk>, paths: &Paths, mtu: usize, remote: Option<Ar
         name: None,
         log_note: None,
         consent: crate::Consent::default(),
+        secrecy: Default::default(),
         race_limit: None,
         misses_standby: false,
         only_looks: false,

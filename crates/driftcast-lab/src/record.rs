@@ -104,6 +104,25 @@ pub enum EventKind {
         version: Option<u64>,
         age_s: Option<f64>,
     },
+    /// The issuer has signed one round of a list, after so many of its changes.
+    Signed {
+        class: String,
+        changes: usize,
+        is_routine: bool,
+        /// Those of the base, and those of the urgent part.
+        releases: [Vec<Held>; 2],
+    },
+    /// What the device says of a list's probes.
+    Answered {
+        class: String,
+        /// Its base and its urgent part.
+        parts: Box<[Option<Held>; 2]>,
+        /// The highest urgent version that a release of the urgent part has named to it since it started, or 0.
+        heard_urgent: u64,
+        confirmed_age_s: Option<f64>,
+        /// For each probe, `L` for listed, `C` for clear, or `?` if it cannot tell.
+        answers: String,
+    },
     Totals(Box<Totals>),
     /// The device took a damaged bundle out of service.
     Withdrawn {

@@ -27,6 +27,7 @@ mod matcher;
 mod needs;
 mod prefixed;
 mod script;
+pub mod small;
 mod stream;
 #[cfg(test)]
 mod tests;

@@ -156,6 +156,20 @@ impl Needs {
         Self { in_memory_bytes, streamed_bytes, scratch_bytes: scratch_bytes as u64, reexpanding_bytes, skipping_bytes }
     }
 
+    /// The same for a secret class, whose `log_bytes` of steps are also held as they came. So is a checkpoint in memory.
+    #[doc(hidden)]
+    pub fn with_copies(self, base: Base<'_>, log_bytes: u64) -> Self {
+        let checkpoint_bytes = if let Base::Checkpoint(_, len) = base { len } else { 0 };
+        let add = |bytes: u64| bytes.saturating_add(log_bytes);
+        Self {
+            in_memory_bytes: add(self.in_memory_bytes).saturating_add(checkpoint_bytes),
+            streamed_bytes: self.streamed_bytes.map(add),
+            reexpanding_bytes: self.reexpanding_bytes.map(add),
+            skipping_bytes: self.skipping_bytes.map(add),
+            ..self
+        }
+    }
+
     /// What the more frugal way takes.
     pub fn least_bytes(&self) -> u64 {
         self.in_memory_bytes.min(self.streamed_bytes.unwrap_or(u64::MAX))

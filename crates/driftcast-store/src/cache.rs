@@ -16,7 +16,7 @@ use crate::locked;
 use crate::paths::{Paths, key_of, unread_notes_number};
 use crate::patience::Patience;
 use crate::sealed::patiently;
-use crate::store::{SPARE_CLOCK, Store};
+use crate::store::{GIVEN_UP, SPARE_CLOCK, Store};
 
 /// What the node has learnt and cannot fetch again. These files are written durably, and never replaced unread.
 pub(crate) const NOTES: [Key; 2] = [Key::Notes, Key::Heard];
@@ -98,7 +98,8 @@ pub(crate) fn read_cache(
         patience.read(|| disk.read_if_present(&path)).inspect_err(|_| rest.unread.push(path)).ok().flatten()
     });
     let has_more = !rest.unread.is_empty();
-    let spare_clock = patiently(|| disk.read_if_present(&paths.floor.join(SPARE_CLOCK))).ok().flatten();
+    let [spare_clock, given_up] =
+        [SPARE_CLOCK, GIVEN_UP].map(|name| patiently(|| disk.read_if_present(&paths.floor.join(name))).ok().flatten());
     let floor = floor.to_floor(&trust);
     (
         Recovered {
@@ -111,6 +112,7 @@ pub(crate) fn read_cache(
             heard,
             fountain,
             spare_clock,
+            given_up,
             ..Recovered::enrolled(trust)
         },
         rest,

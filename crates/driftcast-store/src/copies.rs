@@ -103,15 +103,15 @@ impl Making {
 
     /// How the next files are made, given those that they replace, if these were made as `self` when last seen.
     pub fn next(self, disk: &dyn Disk, paths: &Paths) -> Self {
-        let mut next = Self::first(disk, paths);
+        let mut next = None;
         for path in paths.floor_copies() {
             match File::read(disk, paths, &path) {
                 Ok(File::Intact(file)) => return file.making,
                 Ok(File::Missing) => {}
-                _ => next = self,
+                _ => next = Some(self),
             }
         }
-        next
+        next.unwrap_or_else(|| Self::first(disk, paths))
     }
 
     fn origin(self, disk: &dyn Disk, path: &Path) -> io::Result<Origin> {

@@ -46,6 +46,11 @@ pub enum StoreError {
          it; nothing was changed. Import a parcel from after that rollout, or build the image anew without that bundle"
     )]
     StagedInImage { class: ClassName },
+    #[error(
+        "this device has a key for secret classes, and every copy would share it, so that none could be evicted alone; \
+         nothing was changed. Build the image without --key, and run `driftcast device init --key` on each copy"
+    )]
+    KeyInImage,
     #[error("cannot {action} {path}: {cause}")]
     Io { action: &'static str, path: PathBuf, cause: io::Error },
 }

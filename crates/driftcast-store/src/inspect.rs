@@ -1,8 +1,9 @@
 //! Reading a store without locking or changing it, whether or not its daemon runs.
 
+use std::io::ErrorKind;
 use std::time::Duration;
 
-use driftcast_format::statement::Trust;
+use driftcast_format::statement::{Release, Trust};
 use driftcast_format::storage::Recovered;
 
 use crate::cache::read_cache;
@@ -12,7 +13,8 @@ use crate::error::StoreError;
 use crate::open::{all_files, read_marker};
 use crate::paths::Paths;
 use crate::patience::Patience;
-use crate::recover::{add_release, holds};
+use crate::recover::{add_release, examine, holds};
+use crate::secrets::saved_secrets;
 
 /// A daemon needs one sync to get from the floor to the rename; three seconds allow for a slow one.
 const PAUSES: u32 = 150;
@@ -23,6 +25,9 @@ pub struct Inspection {
     /// What a node would start from. `active` lists only bundles that a program can read right
     /// now: a class in the floor that is missing from it is recovering.
     pub state: Recovered,
+    /// The earlier releases whose bundles programs still read, where an activation was cut short. They are not in `active`,
+    /// since a power cut may have undone the rename after the newer version was reported.
+    pub still_read: Vec<Release>,
     /// What counts against the cap.
     pub used_bytes: u64,
     /// Why the floor gives only minimums, although it is there.
@@ -65,8 +70,16 @@ fn read(disk: &dyn Disk, paths: &Paths, is_running: bool, pause: &mut dyn FnMut(
         let used_bytes = files.iter().map(|(_, entry)| entry.len_bytes).sum();
         let trust = floor.trust().or_else(|| Trust::genesis(marker.clone()?).ok());
         let trust = trust.ok_or_else(|| StoreError::NoDevice { dir: paths.data.clone() })?;
-        let (active, absent): (Vec<_>, Vec<_>) =
-            (floor.releases(&trust)).partition(|release| holds(disk, &paths.active(&release.class), release));
+        let secrets = saved_secrets(disk, paths);
+        let is_active = |release: &Release| {
+            let active = paths.active(&release.class);
+            // A user who may not read a secret bundle can go only by its length.
+            let fits = || files.iter().any(|(path, entry)| *path == active && release.fits(entry.len_bytes));
+            examine(disk, &active, release, &secrets).unwrap_or_else(|error| {
+                error.kind() == ErrorKind::PermissionDenied && release.generation().is_some() && fits()
+            })
+        };
+        let (active, absent): (Vec<_>, Vec<_>) = floor.releases(&trust).partition(is_active);
         let staged = |path| files.iter().any(|(listed, _)| *listed == path);
         let in_flight = absent.iter().any(|release| staged(paths.staged(&release.class)))
             || !absent.is_empty() && read_floor()?.0 != floor;
@@ -76,8 +89,17 @@ fn read(disk: &dyn Disk, paths: &Paths, is_running: bool, pause: &mut dyn FnMut(
             continue;
         }
         let (cache, _) = read_cache(disk, paths, trust, &floor, &files, &Patience::default());
-        let mut state = Recovered { active, ..cache };
+        let mut state = Recovered { active, secrets, ..cache };
+        let cut_short = absent.iter().filter(|next| staged(paths.staged(&next.class)));
+        let still_read = cut_short.filter_map(|next| still_read(disk, paths, &state, next)).collect();
         absent.into_iter().for_each(|release| add_release(&mut state, release.general()));
-        return Ok(Inspection { state, used_bytes, disbelief });
+        return Ok(Inspection { state, still_read, used_bytes, disbelief });
     }
+}
+
+fn still_read(disk: &dyn Disk, paths: &Paths, state: &Recovered, next: &Release) -> Option<Release> {
+    let all = state.releases.iter().flat_map(|release| release.staged().into_iter().chain([release]));
+    let earlier =
+        all.filter(|it| it.class == next.class && it.version < next.version && !it.retires && next.follows(it));
+    earlier.filter(|it| holds(disk, &paths.active(&it.class), it, &state.secrets)).max_by_key(|it| it.version).cloned()
 }

@@ -33,6 +33,7 @@ impl Store {
         if has_drawn {
             draw::mend(&self.disk, &self.paths);
         }
+        self.mend_secrets()?;
         Ok(std::mem::take(&mut state.has_lost_cache))
     }
 

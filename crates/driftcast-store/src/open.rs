@@ -93,6 +93,9 @@ impl Store {
         floor.enrolled = true;
         let making = if adoption == Adoption::Image { Making::Image } else { Making::Bound };
         if adoption == Adoption::Image {
+            if crate::secrets::has_key(disk, paths) {
+                return Err(StoreError::KeyInImage);
+            }
             // A version never goes back, so a copy outside the stage could not leave it.
             let is_for_some = |release: &Release| {
                 release.is_staged() && release.rollout_terms().is_some_and(|terms| !terms.audience.is_everyone())
@@ -181,6 +184,7 @@ impl Store {
             floor_trouble: FloorTrouble::after(making).filter(|_| !custody.was_vacant).into(),
             blind_spot: blind_spot(&*disk, paths),
             check: Default::default(),
+            secrets: Mutex::default(),
         };
         let recovered = store.recover(custody.trust, &custody.found, &files, &Patience::with(disk))?;
         if is_new_copy && !file.newest.is_empty() {

@@ -115,7 +115,7 @@ impl Paths {
     pub fn draft(&self, draft: &Draft) -> PathBuf {
         temp_path(&match draft {
             Draft::Payload(id) => self.cached(&Key::Payload(*id)),
-            Draft::Bundle(class) => self.staged(class),
+            Draft::Bundle(class) | Draft::SecretBundle(class) => self.staged(class),
         })
     }
 

@@ -6,19 +6,21 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use driftcast_format::ClassName;
+use driftcast_format::secret::Secrets;
 use driftcast_format::statement::{Release, Trust};
 use driftcast_format::storage::{Key, Recovered, Storage};
 
 use crate::cache::read_cache;
 use crate::copies::{Found, Making};
-use crate::disk::{Access, Disk, Entry, if_present, if_syncable, parent, temp_path};
+use crate::disk::{Disk, Entry, if_present, if_syncable, parent, temp_path};
 use crate::error::{StoreError, cannot};
 use crate::floor::{FloorRecord, Mark};
 use crate::open::copy_roots;
 use crate::paths::key_of;
 use crate::patience::Patience;
 use crate::sealed::patiently;
-use crate::store::{SPARE_CLOCK, Store, is_out_of_room};
+use crate::secrets::access;
+use crate::store::{GIVEN_UP, SPARE_CLOCK, Store, is_out_of_room};
 use crate::{draw, locked};
 
 impl Store {
@@ -31,6 +33,8 @@ impl Store {
     ) -> Result<Recovered, StoreError> {
         let mut floor = locked(&self.state).floor.clone();
         let (mut recovered, rest) = read_cache(&self.disk, &self.paths, trust, &floor, files, patience);
+        self.recover_secrets(&floor, &recovered.trust);
+        recovered.secrets = self.secrets();
         let saved = floor.clone();
         self.learn_from_data(&mut floor, &recovered, files);
         let has_grown = |release: &Release| release.is_list && saved.mark(&release.class) != floor.mark(&release.class);
@@ -115,7 +119,8 @@ impl Store {
             // A file that cannot be read is judged by its length.
             let is_not_the_floors = || floor.bound(class).is_none_or(|bound| bound.len_bytes() != Some(release.len));
             let is_it_by_length = || len_bytes == Some(release.len) && is_not_the_floors();
-            let has_its_bytes = || examine(&self.disk, &path, release).unwrap_or_else(|_| is_it_by_length());
+            let has_its_bytes =
+                || examine(&self.disk, &path, release, &recovered.secrets).unwrap_or_else(|_| is_it_by_length());
             if release.retires || !is_ahead || !has_its_length() || !has_its_bytes() {
                 continue;
             }
@@ -147,10 +152,10 @@ impl Store {
         let (disk, active) = (&self.disk, self.paths.active(&release.class));
         let copy = temp_path(&self.paths.staged(&release.class));
         let replace = || {
-            disk.write(&copy, Default::default(), Access::Public)?;
+            disk.write(&copy, Default::default(), access(release))?;
             disk.open(&active)?.pieces().try_for_each(|piece| disk.append(&copy, piece?))?;
             disk.sync_file(&copy)?;
-            if !examine(disk, &copy, release)? {
+            if !examine(disk, &copy, release, &self.secrets())? {
                 return Err(io::ErrorKind::InvalidData.into());
             }
             disk.rename(&copy, &active)?;
@@ -164,8 +169,15 @@ impl Store {
     /// Frees the space of temporary files, and of the `unsound` ones.
     pub(crate) fn remove_leftovers(&self, files: &[(PathBuf, Entry)], unsound: &[PathBuf]) {
         let [floor_a, floor_b] = self.paths.floor_copies();
-        let temps = [floor_a, floor_b, self.paths.marker(), self.paths.roots(), self.paths.floor.join(SPARE_CLOCK)]
-            .map(|path| temp_path(&path));
+        let temps = [
+            floor_a,
+            floor_b,
+            self.paths.marker(),
+            self.paths.roots(),
+            self.paths.floor.join(SPARE_CLOCK),
+            self.paths.floor.join(GIVEN_UP),
+        ]
+        .map(|path| temp_path(&path));
         let (cache_dir, staged_dir) = (self.paths.cache_dir(), self.paths.staged_dir());
         for (path, entry) in files {
             let ours = parent(path) == cache_dir || parent(path) == staged_dir;
@@ -221,7 +233,11 @@ impl Store {
         let (staged, active) = (self.paths.staged(&release.class), self.paths.active(&release.class));
         let look_at = |path: &Path| {
             let has_its_length = files.iter().any(|(listed, entry)| listed == path && release.fits(entry.len_bytes));
-            if has_its_length || release.retires { examine(&self.disk, path, release) } else { Ok(false) }
+            if has_its_length || release.retires {
+                examine(&self.disk, path, release, &self.secrets())
+            } else {
+                Ok(false)
+            }
         };
         let in_active = look_at(&active);
         let in_staged = if let Ok(true) = in_active { Ok(false) } else { look_at(&staged) };
@@ -272,14 +288,14 @@ fn is_proven_by_its_bytes(staged: &Release, bound: Option<&Release>, cached: &[R
 }
 
 /// Whether the file holds exactly the bundle of `release`, unless it cannot be read. A retirement needs no file.
-pub(crate) fn examine(disk: &dyn Disk, path: &Path, release: &Release) -> io::Result<bool> {
+pub(crate) fn examine(disk: &dyn Disk, path: &Path, release: &Release, secrets: &Secrets) -> io::Result<bool> {
     let hash = || if_present(disk.open(path))?.map(|file| release.within(file).sha256()).transpose();
-    Ok(release.retires || patiently(hash)? == Some(release.sha256))
+    Ok(release.retires || patiently(hash)?.is_some_and(|sha256| release.has_hash(sha256, secrets)))
 }
 
 /// Whether a program that reads the file now gets the bundle of `release`.
-pub(crate) fn holds(disk: &dyn Disk, path: &Path, release: &Release) -> bool {
-    examine(disk, path, release).unwrap_or(false)
+pub(crate) fn holds(disk: &dyn Disk, path: &Path, release: &Release, secrets: &Secrets) -> bool {
+    examine(disk, path, release, secrets).unwrap_or(false)
 }
 
 /// Adds a release that the floor knows, so that the node need not wait to hear of it.

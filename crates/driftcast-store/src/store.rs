@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use bytes::Bytes;
 use driftcast_format::payload::PayloadId;
+use driftcast_format::secret::{KEY_CLASS, Secrets};
 use driftcast_format::statement::{Draw, Release, Statement, Trust};
 use driftcast_format::storage::{Cached, Draft, Key, RisenFloor, Storage, StorageError, VerifiedBundle};
 use driftcast_format::{Blob, ClassName, Timestamp};
@@ -20,6 +21,7 @@ use crate::meter::{Meter, Usage};
 use crate::open::{copy_roots, lay_out, lock_late};
 use crate::paths::Paths;
 use crate::recover::{examine, holds};
+use crate::secrets::access;
 use crate::vacancy::is_vacant;
 
 /// A Merkle cap this small is built again in less time than slow flash takes for a sync.
@@ -27,6 +29,7 @@ const CHEAP_MERKLE_CAP_BYTES: usize = 128;
 /// The file with a second copy of what is known about the clock. It is beside the floor, so that it outlives the data
 /// directory.
 pub(crate) const SPARE_CLOCK: &str = "clock";
+pub(crate) const GIVEN_UP: &str = "given-up";
 /// A scratch file is written this much at a time.
 const SCRATCH_STEP_BYTES: u64 = 1 << 20;
 
@@ -42,6 +45,7 @@ pub struct Store {
     /// See [`crate::blind_spot`].
     pub(crate) blind_spot: Option<String>,
     pub(crate) check: OnceLock<Arc<dyn BundleCheck>>,
+    pub(crate) secrets: Mutex<Secrets>,
 }
 
 /// The operator's test of a bundle that is about to become active. See [`Store::check_with`].
@@ -172,7 +176,8 @@ impl Store {
         let (disk, staged) = (&self.disk, self.paths.staged(&bundle.release().class));
         let draft = temp_path(&staged);
         if !bundle.is_drafted() {
-            disk.write(&draft, bundle.bytes().clone(), Access::Public).inspect_err(|_| drop(disk.remove(&draft)))?;
+            disk.write(&draft, bundle.bytes().clone(), access(bundle.release()))
+                .inspect_err(|_| drop(disk.remove(&draft)))?;
         } else if disk.len_bytes(&draft) != Some(bundle.release().len) {
             return Err(io::Error::other("the bundle's draft is gone"));
         }
@@ -205,7 +210,7 @@ impl Store {
         let in_place = release.retires
             || !bundle.is_drafted()
                 && state.floor.mark(&release.class).is_some_and(|m| m.sha256 == release.sha256)
-                && holds(disk, &active, release);
+                && holds(disk, &active, release, &self.secrets());
         if !in_place && let Err(error) = self.stage(bundle, &state.floor) {
             let _ = disk.remove(&staged);
             return Err(error);
@@ -253,6 +258,11 @@ impl Store {
         self.write_floor(state, &raised, |making| raised.save_for_activation(disk, paths, making, &unsynced))?;
         (state.floor, state.doubt) = (raised, None);
         Ok(())
+    }
+
+    fn save_beside_floor(&self, name: &str, bytes: Bytes) -> Result<(), StorageError> {
+        let path = self.paths.floor.join(name);
+        self.begin().and_then(|_state| self.disk.replace(&path, bytes, Access::Public)).map_err(changing(&path))
     }
 }
 
@@ -307,6 +317,7 @@ impl Storage for Store {
         let (disk, path) = (&self.disk, self.paths.draft(draft));
         let _state = self.begin().map_err(changing(&path))?;
         let written = match offset {
+            0 if matches!(draft, Draft::SecretBundle(_)) => disk.write(&path, bytes, Access::Group),
             0 => disk.write(&path, bytes, Access::Public),
             _ if disk.len_bytes(&path) != Some(offset) => Err(io::Error::other("its start is gone")),
             // Syncing as it grows keeps the last sync short, and urgent work may be waiting for that one.
@@ -332,7 +343,7 @@ impl Storage for Store {
         // No class has such a name, and the next start removes what a crash leaves in that directory.
         let (disk, path) = (&self.disk, self.paths.staged_dir().join(format!("{class}@scratch")));
         let mut copy = || {
-            self.begin().and_then(|_state| disk.write(&path, Bytes::new(), Access::Public))?;
+            self.begin().and_then(|_state| disk.write(&path, Bytes::new(), Access::Private))?;
             let mut piece = Vec::new();
             while source.take(SCRATCH_STEP_BYTES).read_to_end(&mut piece)? > 0 {
                 self.begin().and_then(|_state| disk.append(&path, std::mem::take(&mut piece).into()))?;
@@ -371,15 +382,20 @@ impl Storage for Store {
             && crate::saved_none_yet(&self.disk, &self.paths).contains(&(release.class.clone(), release.version))
     }
 
+    fn secrets(&self) -> Secrets {
+        locked(&self.secrets).clone()
+    }
+
     fn has_check(&self, class: &ClassName) -> bool {
-        self.check.get().is_some_and(|check| check.covers(class))
+        // A check that is meant for every policy would reject the keys.
+        class.as_str() != KEY_CLASS && self.check.get().is_some_and(|check| check.covers(class))
     }
 
     fn run_check(&self, release: &Release) -> Result<(), String> {
-        let draft = self.paths.draft(&Draft::Bundle(release.class.clone()));
+        let draft = self.paths.draft(&release.draft());
         self.check.get().map_or(Ok(()), |check| check.run(release, &draft))?;
         // The check could write to the file, and only signed bytes may become active.
-        match examine(&self.disk, &draft, release) {
+        match examine(&self.disk, &draft, release, &self.secrets()) {
             Ok(true) => Ok(()),
             Ok(false) => Err("the bundle changed while it was checked".into()),
             Err(error) => Err(format!("the bundle could not be read after its check: {error}")),
@@ -402,6 +418,9 @@ impl Storage for Store {
         if !state.floor.has_root_of(release.version) {
             let epoch = release.version.epoch();
             return Err(StorageError::Refused(format!("the root of key epoch {epoch} has not been saved")));
+        }
+        if release.is_keys() && !release.retires {
+            self.learn_secrets(&state.floor, bundle).map_err(changing(&path))?;
         }
         let committed = self.commit(&mut state, bundle);
         if committed.is_err() {
@@ -440,8 +459,11 @@ impl Storage for Store {
     }
 
     fn save_clock(&self, bytes: Bytes) -> Result<(), StorageError> {
-        let path = self.paths.floor.join(SPARE_CLOCK);
-        self.begin().and_then(|_state| self.disk.replace(&path, bytes, Access::Public)).map_err(changing(&path))
+        self.save_beside_floor(SPARE_CLOCK, bytes)
+    }
+
+    fn save_given_up(&self, bytes: Bytes) -> Result<(), StorageError> {
+        self.save_beside_floor(GIVEN_UP, bytes)
     }
 
     fn keep_draw(&self, fresh: Draw) -> Result<Draw, StorageError> {

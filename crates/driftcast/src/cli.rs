@@ -6,14 +6,14 @@ use std::sync::LazyLock;
 
 use clap::{ArgMatches, CommandFactory, FromArgMatches, Parser, Subcommand};
 use tracing::level_filters::LevelFilter;
-use tracing_subscriber::filter::filter_fn;
-use tracing_subscriber::fmt::writer::BoxMakeWriter;
-use tracing_subscriber::prelude::*;
 
 use crate::config::Rereader;
+use crate::logging::{self, LogFormat};
 pub use crate::secrets::without_secrets;
 pub use crate::terminal::{printable, tell};
-use crate::{config, device, fleet, issuer, list, manual, process};
+use crate::{config, device, list, manual, process};
+#[cfg(feature = "issuer")]
+use crate::{fleet, issuer};
 
 /// Delivers signed policy bundles to rarely connected devices over any link.
 #[derive(Debug, Parser)]
@@ -27,14 +27,20 @@ pub struct Cli {
     #[arg(long, global = true, value_name = "LEVEL", default_value = "info")]
     log: LevelFilter,
 
+    /// How to write each line of the log
+    #[arg(long, global = true, value_name = "FORMAT", default_value = "text")]
+    log_format: LogFormat,
+
     #[command(subcommand)]
     command: Command,
 }
 
 #[derive(Debug, Subcommand)]
+#[allow(clippy::large_enum_variant, reason = "there is one, and its variants depend on the features")]
 enum Command {
     /// Make keys, publish bundles and send them
     #[command(subcommand)]
+    #[cfg(feature = "issuer")]
     Issuer(issuer::Command),
     /// Enrol, run and inspect a device
     #[command(subcommand)]
@@ -44,13 +50,17 @@ enum Command {
     List(list::Command),
     /// Make the key that several approvers share; needs no issuer directory and no network
     #[command(subcommand)]
+    #[cfg(feature = "issuer")]
     Panel(issuer::PanelCommand),
     /// Show a proposed release with its change, and approve it; needs no issuer directory and no network
+    #[cfg(feature = "issuer")]
     Approve(issuer::ApproveArgs),
     /// See how far releases have got
     #[command(subcommand)]
+    #[cfg(feature = "issuer")]
     Fleet(fleet::Command),
     /// Check an exported log offline; fails on a line that is missing, altered or out of order
+    #[cfg(feature = "issuer")]
     Audit(issuer::AuditArgs),
     /// Print a shell's completion script
     Completions {
@@ -70,6 +80,7 @@ fn is_daemon(matches: &ArgMatches) -> bool {
 
 /// Runs the command that the process's arguments name.
 pub fn main() -> anyhow::Result<ExitCode> {
+    #[cfg(feature = "issuer")]
     LazyLock::force(&process::BEGAN);
     let args: Vec<_> = std::env::args_os().collect();
     if config::lenient(Cli::command()).try_get_matches_from(&args).is_ok_and(|typed| is_daemon(&typed)) {
@@ -91,22 +102,30 @@ pub fn main() -> anyhow::Result<ExitCode> {
         return process::act_as_init();
     }
     let (queue, _flushes_when_dropped) = is_daemon.then(process::log_queue).unzip();
-    tracing_subscriber::fmt()
-        .with_max_level(cli.log)
-        .with_target(false)
-        .with_writer(queue.map_or_else(|| BoxMakeWriter::new(std::io::stderr), BoxMakeWriter::new))
-        .log_internal_errors(false)
-        .finish()
-        // The S3 library tells of each of its retries, which would bury the line that names an outage.
-        .with(filter_fn(move |it| cli.log >= LevelFilter::DEBUG || !it.target().starts_with("object_store")))
-        .init();
-    match cli.command {
+    logging::start(cli.log, cli.log_format, queue);
+    match run(cli.command) {
+        // A collector of logs would drop a line of plain text, or take it for no error.
+        Err(error) if is_daemon && cli.log_format == LogFormat::Json && cli.log != LevelFilter::OFF => {
+            tracing::error!("{}", without_secrets(&format!("{error:#}")));
+            Ok(ExitCode::FAILURE)
+        }
+        outcome => outcome,
+    }
+}
+
+fn run(command: Command) -> anyhow::Result<ExitCode> {
+    match command {
+        #[cfg(feature = "issuer")]
         Command::Issuer(command) => command.run(Rereader(Cli::command)),
         Command::Device(command) => command.run(Rereader(Cli::command)),
         Command::List(command) => command.run(),
+        #[cfg(feature = "issuer")]
         Command::Panel(command) => command.run(),
+        #[cfg(feature = "issuer")]
         Command::Approve(args) => args.run(),
+        #[cfg(feature = "issuer")]
         Command::Fleet(command) => command.run(),
+        #[cfg(feature = "issuer")]
         Command::Audit(args) => args.run().map(|()| ExitCode::SUCCESS),
         Command::Completions { shell } => manual::print_completions(shell),
         Command::Manual { dir } => manual::write_pages(&dir),

@@ -29,8 +29,12 @@ pub struct Rereader(pub fn() -> Command);
 impl Rereader {
     /// The arguments of the command that is running, with what its `--config` file says now.
     pub fn read<T: FromArgMatches>(self) -> Result<T> {
+        self.read_from(std::env::args_os().collect())
+    }
+
+    /// As [`Self::read`], for any command line.
+    pub fn read_from<T: FromArgMatches>(self, args: Vec<OsString>) -> Result<T> {
         let parse = || {
-            let args: Vec<_> = std::env::args_os().collect();
             let all = apply(self.0(), &args)?.try_get_matches_from(args)?;
             let own = std::iter::successors(Some(&all), |matches| Some(matches.subcommand()?.1)).last();
             anyhow::Ok(T::from_arg_matches(own.unwrap_or(&all))?)

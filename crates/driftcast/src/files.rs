@@ -6,6 +6,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use driftcast_core::secret::DeviceKey;
 use driftcast_core::statement::{Trust, TrustFile};
 use driftcast_core::{ClassName, parcel};
 use driftcast_store::disk::parent;
@@ -17,6 +18,8 @@ use crate::host::memory::most_bytes;
 const TEXT_GROWTH: u64 = 8;
 /// Room for thousands of rotations.
 const MAX_TRUST_BYTES: u64 = 16_000_000;
+/// Room for a device's key in UTF-16.
+const MAX_KEY_BYTES: u64 = 100_000;
 /// How the name of a file that is still being written starts.
 pub(crate) const TEMP_PREFIX: &str = ".driftcast-";
 
@@ -70,6 +73,12 @@ pub fn read_trust_file(path: &Path) -> Result<TrustFile> {
     read_text(path, MAX_TRUST_BYTES).and_then(parse).with_context(|| format!("trust file {}", path.display()))
 }
 
+/// Reads a device's key for secret classes.
+pub fn read_device_key(path: &Path) -> Result<DeviceKey> {
+    let parse = |text: Vec<u8>| Ok(DeviceKey::parse(&text)?);
+    read(path, MAX_KEY_BYTES).and_then(parse).with_context(|| format!("key file {}", path.display()))
+}
+
 /// Writes a whole file and syncs it, since a stick may be pulled out as soon as this returns.
 pub fn write(path: &Path, bytes: Vec<u8>) -> Result<()> {
     write_with(path, |file| file.write_all(&bytes)).map(drop)
@@ -77,13 +86,22 @@ pub fn write(path: &Path, bytes: Vec<u8>) -> Result<()> {
 
 /// As [`write()`], for whatever `fill` writes. Returns the file's length.
 pub(crate) fn write_with(path: &Path, fill: impl FnOnce(&mut File) -> io::Result<()>) -> Result<u64> {
+    write_as(path, 0o644, fill)
+}
+
+/// As [`write()`], for a file that only its owner may read.
+pub fn write_private(path: &Path, bytes: &[u8]) -> Result<()> {
+    write_as(path, 0o600, |file| file.write_all(bytes)).map(drop)
+}
+
+fn write_as(path: &Path, mode: u32, fill: impl FnOnce(&mut File) -> io::Result<()>) -> Result<u64> {
     let named = || format!("cannot write {}", path.display());
     // A rename replaces the name itself, even that of a device, or of a link such as `/dev/stdout`.
     ensure!(path.symlink_metadata().map_or(true, |found| found.is_file()), "{}: it is not a regular file", named());
     let replace = || {
         // A name of its own harms no other file, and no other writer of the same one.
         let temp = parent(path).join(format!("{TEMP_PREFIX}{:016x}.tmp", getrandom::u64().map_err(io::Error::other)?));
-        let mut file = File::options().write(true).create_new(true).mode(0o644).open(&temp)?;
+        let mut file = File::options().write(true).create_new(true).mode(mode).open(&temp)?;
         let placed = fill(&mut file).and_then(|()| file.sync_data()).and_then(|()| fs::rename(&temp, path));
         placed.inspect_err(|_| drop(fs::remove_file(&temp)))?;
         RealDisk.sync_dir(parent(path))?;

@@ -6,6 +6,8 @@
 //! through `tracing`. The `driftcast device` commands work on its directory as on any other. Hooks and the HTTP API
 //! belong to the program; a host follows [`daemon::Handle::subscribe`] instead.
 //!
+//! Without the default feature `issuer`, the crate and the program have only what a device needs.
+//!
 //! # Example
 //!
 //! This enrols a device, runs its daemon until a bundle is active, and reads that bundle.
@@ -47,6 +49,8 @@
 //! ```
 
 #![deny(missing_docs)]
+// The daemon has parts that only the issuer uses. The default build still finds what nobody uses.
+#![cfg_attr(not(feature = "issuer"), allow(unused))]
 
 #[macro_use]
 mod terminal;
@@ -56,12 +60,15 @@ mod config;
 pub mod daemon;
 mod device;
 pub mod files;
+#[cfg(feature = "issuer")]
 #[doc(hidden)]
 pub mod fleet;
 mod host;
+#[cfg(feature = "issuer")]
 mod issuer;
 pub mod link;
 mod list;
+mod logging;
 mod manual;
 mod mirror;
 mod process;
@@ -69,5 +76,6 @@ mod secrets;
 mod services;
 mod words;
 
+pub use device::embedded;
 #[doc(hidden)]
 pub use services::keeper::keep_if_asked;

@@ -12,6 +12,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+#[cfg(feature = "issuer")]
 use driftcast_issuer::Moment;
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, wait};
 use signal_hook::consts::{SIGCHLD, SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
@@ -22,6 +23,7 @@ use crate::daemon::{self, Handle, tune_allocator};
 use crate::host::sys;
 
 /// When the command began. A publication replaces only what was committed before that.
+#[cfg(feature = "issuer")]
 pub static BEGAN: LazyLock<Moment> = LazyLock::new(Moment::now);
 
 /// Nothing that was reported depends on a stop being finished. But a disk that is only slow should get to save the

@@ -1,7 +1,7 @@
 """A gateway first starts after a revocation that is a patch, and a broken routine release that is none.
 
-A new truck reads its `--serve`, and rejects the routine release. It is right for the truck to get the revocation, but the gateway
-fetches only the steps, since a reader cannot ask for the checkpoint. `--control` starts the gateway before the revocation.
+A new truck reads its `--serve`, and rejects the routine release. It is right for the truck to get the revocation. A reader cannot
+ask for the checkpoint, so the gateway must fetch that unasked. `--control` starts the gateway before the revocation.
 """
 
 import os

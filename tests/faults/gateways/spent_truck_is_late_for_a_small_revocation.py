@@ -1,6 +1,6 @@
 """A truck with `budget=1MB` and two gateways spends its whole reserve on revocations of its class. One of 1.5 kB follows.
 Right: it has that within ten minutes, since the refill pays for it in nine. With --control nothing is spent before.
-It takes eleven minutes."""
+"""
 
 import os
 

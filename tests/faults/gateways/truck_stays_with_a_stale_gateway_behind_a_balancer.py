@@ -1,6 +1,6 @@
 """A load balancer with one address keeps each source port with its gateway, and gives new ones to a healthy gateway. The truck's gateway
 loses the issuer, but goes on answering. A revocation follows.
-Right: the truck has it within ten minutes. With --control that gateway is stopped. It takes eleven minutes."""
+Right: the truck has it within ten minutes. With --control that gateway is stopped."""
 
 import select
 import socket

@@ -5,8 +5,8 @@
 #[cfg(feature = "lab")]
 pub mod lab;
 
-use std::any::Any;
-use std::sync::Arc;
+use alloc::sync::Arc;
+use core::any::Any;
 
 use bytes::Bytes;
 
@@ -83,7 +83,7 @@ pub fn hash_heard(name: &[u8], part: &[u8], compute: impl Fn() -> [u8; 32]) -> [
 /// [`hash_heard`] of the first `N` bytes of the SHA-256 of `prefix` and `part`, joined.
 pub fn cut_heard<const N: usize>(prefix: &[u8], part: &[u8]) -> [u8; N] {
     let hash = hash_heard(prefix, part, || crate::hash::cut(&[prefix, part]));
-    std::array::from_fn(|i| hash[i])
+    core::array::from_fn(|i| hash[i])
 }
 
 /// The result of a signature's `check`, which must depend only on `inputs`.

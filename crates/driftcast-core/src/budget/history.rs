@@ -1,4 +1,4 @@
-//! What a link has carried in each of the last 24 hours. The buckets assume that all of a day's refill is spent, and this
+//! What a link has carried in each of the last 24 hours. The claims assume that all of a day's refill is spent, and this
 //! shows how much room is really left.
 
 use std::collections::BTreeMap;
@@ -15,8 +15,9 @@ pub struct Hours {
     clock_ms: u64,
     /// Each hour's number and bytes, oldest first.
     spent: Vec<(u64, u64)>,
-    /// When the last advance will be a day old.
-    advanced_until_ms: u64,
+    /// When the last overdraft will be a day old.
+    #[serde(rename = "advanced_until_ms")]
+    overdrawn_until_ms: u64,
 }
 
 #[derive(Clone, Debug)]
@@ -29,10 +30,10 @@ pub struct History {
 }
 
 impl Hours {
-    /// The most that buckets can have paid: all their refill, and what they lack now.
+    /// The most that the claims can have paid: all their refill, and what they lack now.
     pub(super) fn at_worst(refill_bytes_per_day: u64, lacking_bytes: u64) -> Self {
         let refills = (0..DAY_HOURS).map(|hour| (hour, refill_bytes_per_day.div_ceil(DAY_HOURS)));
-        Self { clock_ms: DAY_MS, spent: refills.chain([(DAY_HOURS, lacking_bytes)]).collect(), advanced_until_ms: 0 }
+        Self { clock_ms: DAY_MS, spent: refills.chain([(DAY_HOURS, lacking_bytes)]).collect(), overdrawn_until_ms: 0 }
     }
 }
 
@@ -41,30 +42,26 @@ impl History {
         Self { earlier, since_start: BTreeMap::new(), stopped_ms: 0 }
     }
 
-    pub fn pass(&mut self, elapsed_ms: u64) {
+    /// The time of a stop lies before the start.
+    pub fn pass(&mut self, elapsed_ms: u64, is_stop: bool) {
+        self.stopped_ms = self.stopped_ms.saturating_add(if is_stop { elapsed_ms } else { 0 });
         self.earlier.clock_ms = self.earlier.clock_ms.saturating_add(elapsed_ms);
         let (clock_ms, running_ms) = (self.earlier.clock_ms, self.running_ms());
         self.earlier.spent.retain(|(hour, _)| left_ms(*hour, clock_ms) > 0);
         self.since_start.retain(|hour, _| left_ms(*hour, running_ms) > 0);
     }
 
-    /// [`Self::pass`] for time before the start.
-    pub fn pass_stopped(&mut self, stopped_ms: u64) {
-        self.stopped_ms = self.stopped_ms.saturating_add(stopped_ms);
-        self.pass(stopped_ms);
-    }
-
     pub fn spend(&mut self, bytes: u64) {
         *self.since_start.entry(self.running_ms() / HOUR_MS).or_default() += bytes;
     }
 
-    pub fn note_advance(&mut self) {
-        self.earlier.advanced_until_ms = self.earlier.clock_ms.saturating_add(DAY_MS);
+    pub fn note_overdraft(&mut self) {
+        self.earlier.overdrawn_until_ms = self.earlier.clock_ms.saturating_add(DAY_MS);
     }
 
-    /// Whether the last 24 hours have had an advance. If not, the buckets alone keep the cap.
-    pub fn has_advance(&self) -> bool {
-        self.earlier.clock_ms < self.earlier.advanced_until_ms
+    /// Whether the last 24 hours have had an overdraft.
+    pub fn has_overdraft(&self) -> bool {
+        self.earlier.clock_ms < self.earlier.overdrawn_until_ms
     }
 
     /// The most that any 24 hours around now will have carried, if the link goes on at this pace.
@@ -78,14 +75,12 @@ impl History {
         days.fold(bytes_per_day, f64::max)
     }
 
-    /// What to write down, as if `ahead_bytes` more had just been spent.
-    pub fn to_save(&self, ahead_bytes: u64) -> Hours {
-        let lately = self.since_start.clone().into_iter().chain([(self.running_ms() / HOUR_MS, ahead_bytes)]);
+    pub fn to_save(&self) -> Hours {
         let (stopped_hours, this_hour) = (self.stopped_ms.div_ceil(HOUR_MS), self.earlier.clock_ms / HOUR_MS);
         let mut spent = BTreeMap::from_iter(self.earlier.spent.iter().copied());
-        for (hour, bytes) in lately.filter(|(_, bytes)| *bytes > 0) {
+        for (hour, bytes) in self.since_start.iter().filter(|(_, bytes)| **bytes > 0) {
             let sum_bytes = spent.entry((hour + stopped_hours).min(this_hour)).or_default();
-            *sum_bytes = sum_bytes.saturating_add(bytes);
+            *sum_bytes = sum_bytes.saturating_add(*bytes);
         }
         Hours { spent: spent.into_iter().collect(), ..self.earlier }
     }

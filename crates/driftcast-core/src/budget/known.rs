@@ -1,4 +1,4 @@
-//! The urgent versions that have had their share of the sealed bucket, so that none opens it twice.
+//! The urgent versions that have had their share, so that none has two.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;

@@ -24,6 +24,12 @@ fn fresh() -> Meter {
     Meter::new(BUDGET, FRAME, Saved::default(), after(0))
 }
 
+fn fresh_uplink() -> Meter {
+    let mut meter = Meter::resume(BUDGET, FRAME, Saved::default(), uplink(after(0)));
+    meter.allow(Overdraft::Short);
+    meter
+}
+
 fn revoke(meter: &mut Meter, version: u64) {
     meter.note_urgent(|| [(None, Version(version))].into_iter());
 }
@@ -231,7 +237,7 @@ fn restarts_that_find_nothing_saved_give_ordinary_data_only_the_refill() {
     meter.note_saving(false);
     assert_eq!((meter.allowance().ordinary_bytes, meter.save()), (0, fresh().save()));
     meter.advance(after(3_600));
-    assert!((29_000..30_000).contains(&meter.allowance().ordinary_bytes));
+    assert!((28_000..29_000).contains(&meter.allowance().ordinary_bytes));
     meter.note_saving(true);
     assert_eq!(meter.allowance().ordinary_bytes, 150_000);
 }
@@ -266,7 +272,7 @@ fn probe_for_a_day(meter: &mut Meter, peers: usize) -> (u64, u64) {
 }
 
 #[test]
-fn silent_peers_share_a_quarter_of_the_budget_and_leave_the_reserve_what_it_keeps() {
+fn silent_peers_share_a_quarter_of_the_budget_and_leave_the_other_claims_alone() {
     for (peers, junk_bytes) in [(1, 0), (2, 0), (8, 0), (1, 900_000), (8, 900_000)] {
         let mut meter = fresh();
         meter.receive(junk_bytes, Traffic::Ordinary);
@@ -274,7 +280,7 @@ fn silent_peers_share_a_quarter_of_the_budget_and_leave_the_reserve_what_it_keep
         assert!((BUDGET / 6..BUDGET / 4).contains(&all_bytes), "{peers} peers: {all_bytes}");
         assert!(least_bytes > all_bytes / peers as u64 * 9 / 10, "{peers} peers: {least_bytes}");
         drain(&mut meter, Traffic::Probe);
-        assert!(meter.levels[RESERVE] > 52_000.0 && meter.levels[UPKEEP] > 2_000.0, "{meter:?}");
+        assert!(meter.funds(RESERVE) == 70_000.0 && meter.funds(POLLS) > (10_000 - FRAME) as f64, "{meter:?}");
         let mut started = Meter::new(BUDGET, FRAME, meter.save(), after(DAY_S));
         assert!(drain(&mut started, Traffic::Probe) <= FRAME as u64, "a restart gives no new burst");
     }
@@ -289,7 +295,7 @@ fn spent() -> Meter {
 }
 
 #[test]
-fn a_truck_whose_buckets_are_all_empty_still_probes_every_minute_and_saves_up_for_a_handshake() {
+fn a_truck_that_has_spent_all_else_still_probes_every_minute_and_saves_up_for_a_handshake() {
     let mut meter = spent();
     let mut probed_s = 0;
     for now_s in 0..600 {
@@ -300,16 +306,17 @@ fn a_truck_whose_buckets_are_all_empty_still_probes_every_minute_and_saves_up_fo
         }
         assert!(now_s - probed_s < 60, "{now_s} s");
     }
-    assert!(meter.levels[UPKEEP] > 700.0, "{meter:?}");
+    assert!(meter.funds(POLLS) > 700.0, "{meter:?}");
 }
 
 #[test]
-fn the_rest_of_a_try_overdraws_upkeep_by_a_frame_at_most_and_delays_the_next_probe() {
+fn the_rest_of_a_try_overdraws_by_a_frame_at_most_and_delays_the_next_probe() {
     let mut meter = spent();
+    assert!(meter.send(15_000, Traffic::Probe));
     assert_eq!((0..100).filter(|_| meter.send(37, Traffic::Sequel)).count(), FRAME / 37);
-    let can_probe = [300, 420].map(|seconds| {
+    let can_probe = [180, 240].map(|seconds| {
         meter.advance(after(seconds));
-        meter.send(37, Traffic::Probe)
+        meter.allowance().probe_gap_us(37).is_some()
     });
     assert_eq!(can_probe, [false, true]);
 }
@@ -326,7 +333,7 @@ fn only_its_own_revocation_can_spend_the_last_of_an_uplinks_reserve_whatever_cra
     }
     assert_eq!(meter.allowance().urgent_bytes, 0);
     meter.lacks_own = true;
-    assert!((26_500..=28_500).contains(&drain(&mut meter, Traffic::Urgent)), "{meter:?}");
+    assert!((33_500..=35_500).contains(&drain(&mut meter, Traffic::Urgent)), "{meter:?}");
     let mut meter = start(meter.save());
     meter.advance(after(1_200));
     assert!(meter.allowance().urgent_bytes > meter.allowance().ordinary_bytes, "the search for the next is paid for");
@@ -334,9 +341,9 @@ fn only_its_own_revocation_can_spend_the_last_of_an_uplinks_reserve_whatever_cra
 
 /// Fetches changes of 10 kB for as long as the meter pays at once, and returns the bytes.
 fn fetch_small_changes(meter: &mut Meter) -> u64 {
+    meter.allow(Overdraft::Short);
     let fetch = |_: &u64| {
-        meter.advance_to_changes(10_000.0);
-        meter.allowance().ordinary_bytes >= 10_000 && meter.send(10_000, Traffic::Ordinary)
+        (meter.allowance().ordinary_bytes >= 10_000).then(|| meter.receive(10_000, Traffic::Ordinary)).is_some()
     };
     std::iter::repeat_n(10_000, 1_000).take_while(fetch).sum()
 }
@@ -344,10 +351,10 @@ fn fetch_small_changes(meter: &mut Meter) -> u64 {
 #[test]
 fn small_changes_have_most_of_the_budget_at_once_and_only_a_day_gives_it_back() {
     let mut meter = fresh();
-    assert_eq!(fetch_small_changes(&mut meter), 630_000);
+    assert_eq!(fetch_small_changes(&mut meter), 590_000);
     assert!(meter.allowance().urgent_bytes >= 70_000);
-    assert!((369_998..=370_000).contains(&Meter::new(BUDGET, FRAME, meter.save(), after(0)).left_bytes()));
-    for (stopped_s, bytes) in [(0, 0), (DAY_S + 3_600, 630_000)] {
+    assert!((409_998..=410_000).contains(&Meter::new(BUDGET, FRAME, meter.save(), after(0)).left_bytes()));
+    for (stopped_s, bytes) in [(0, 0), (DAY_S + 3_600, 590_000)] {
         assert_eq!(fetch_small_changes(&mut Meter::new(BUDGET, FRAME, meter.save(), after(stopped_s))), bytes);
     }
     meter.advance(at(0, after(2 * DAY_S).wall_ms));
@@ -356,7 +363,7 @@ fn small_changes_have_most_of_the_budget_at_once_and_only_a_day_gives_it_back() 
 }
 
 #[test]
-fn no_advance_is_made_where_spending_is_unknown_or_cannot_be_saved() {
+fn no_overdraft_is_made_where_spending_is_unknown_or_cannot_be_saved() {
     let mut unsaved = fresh();
     unsaved.note_saving(false);
     let earlier = Saved { deficits: [150_000, 0, 0, 0], ..Saved::default() };
@@ -365,32 +372,102 @@ fn no_advance_is_made_where_spending_is_unknown_or_cannot_be_saved() {
 }
 
 #[test]
-fn advances_give_long_payloads_nothing_and_leave_the_small_buckets_most_of_their_refill() {
+fn overdrafts_give_long_payloads_nothing_and_leave_the_small_buckets_most_of_their_refill() {
     let mut meter = fresh();
-    drain(&mut meter, Traffic::Ordinary);
-    meter.advance_to_changes(40_000.0);
-    assert_eq!((meter.allowance().ordinary_bytes, meter.allowance().long_bytes), (90_000, 0));
+    meter.receive(160_000, Traffic::Ordinary);
+    meter.allow(Overdraft::Short);
+    assert_eq!((meter.allowance().ordinary_bytes, meter.allowance().long_bytes), (150_000, 0));
     fetch_small_changes(&mut meter);
     let levels = [meter, fresh()].map(|mut meter| {
         drain(&mut meter, Traffic::Ordinary);
         drain(&mut meter, Traffic::Urgent);
         meter.advance(after(3_600));
-        (meter.levels[UPKEEP] as u64, meter.levels[RESERVE] as u64)
+        (meter.funds(POLLS) as u64, meter.funds(RESERVE) as u64)
     });
     assert!(levels[0].0 > levels[1].0 / 2 && levels[0].1 > levels[1].1 / 2, "{levels:?}");
 }
 
 #[test]
-fn a_revocation_has_advances_only_if_they_can_finish_it() {
-    for (len, carried_bytes) in [(630_000, 630_000), (900_000, 220_000)] {
-        let mut meter = fresh();
-        let mut lacked_bytes = len;
-        while lacked_bytes > 0 && meter.send(FRAME, Traffic::Urgent) {
-            lacked_bytes -= FRAME;
-            meter.advance_to_revocation(lacked_bytes as f64);
+fn the_devices_own_revocation_may_have_all_the_room_and_one_that_needs_more_is_paced() {
+    let mut meter = fresh_uplink();
+    meter.lacks_own = true;
+    let Allowance { urgent_bytes, kept_bytes, .. } = meter.allowance();
+    assert!(urgent_bytes > 640_000 && urgent_bytes - kept_bytes == 100_000, "{meter:?}");
+    assert!((urgent_bytes..urgent_bytes + 2 * FRAME as u64).contains(&drain(&mut meter, Traffic::Urgent)));
+}
+
+#[test]
+fn only_a_new_revocation_opens_the_room_of_a_link_that_serves() {
+    let mut meter = fresh();
+    meter.allow(Overdraft::News);
+    revoke(&mut meter, 0);
+    assert_eq!((drain(&mut meter, Traffic::Ordinary), drain(&mut meter, Traffic::Urgent)), (160_000, 70_000));
+    meter.advance(after(0));
+    revoke(&mut meter, 1);
+    assert_eq!(meter.allowance().urgent_bytes, meter.allowance().share.bytes);
+    assert_eq!(drain(&mut meter, Traffic::Urgent), 500_000 - 230_000 + 35_000);
+    revoke(&mut meter, 2);
+    assert!(meter.allowance().urgent_bytes > 17_000, "whoever asked for all of that has left the next its share");
+}
+
+#[test]
+fn a_link_that_fetches_and_serves_gives_others_no_overdraft() {
+    let mut meter = fresh();
+    meter.allow(Overdraft::Mixed);
+    let serve = |_: &u64| {
+        meter.advance(after(0));
+        meter.allowance().ordinary_bytes > 0 && meter.send(FRAME, Traffic::Ordinary)
+    };
+    assert_eq!(std::iter::repeat_n(FRAME as u64, 9_000).take_while(serve).sum::<u64>(), 150_000);
+}
+
+#[test]
+fn a_guest_that_asks_for_every_revocation_without_end_leaves_routine_data_a_part_of_each_day() {
+    let mut meter = fresh();
+    meter.allow(Overdraft::News);
+    for day in 0..7 {
+        let mut routine_bytes = 0;
+        for minute in (0..1_440).map(|minute| day * 1_440 + minute) {
+            meter.advance(after(minute * 60));
+            revoke(&mut meter, minute / 5);
+            while meter.allowance().ordinary_bytes > 0 && meter.send(FRAME, Traffic::Ordinary) {
+                routine_bytes += FRAME;
+            }
+            drain(&mut meter, Traffic::Urgent);
         }
-        assert_eq!(len - lacked_bytes, carried_bytes);
+        assert!(routine_bytes > 200_000, "day {day}: {routine_bytes}");
     }
+}
+
+#[test]
+fn a_burst_of_its_own_revocations_leaves_a_truck_a_small_one_in_every_ten_minutes_of_the_next_three_hours() {
+    let mut meter = fresh_uplink();
+    meter.lacks_own = true;
+    for version in 0..30 {
+        revoke(&mut meter, version);
+        drain(&mut meter, Traffic::Urgent);
+    }
+    for turn in 1..=18 {
+        meter.advance(after(turn * 600));
+        assert!(meter.allowance().urgent_bytes >= 3_500, "{turn}: {meter:?}");
+        meter.receive(3_500, Traffic::Urgent);
+        assert!(meter.send(300, Traffic::Ordinary), "its polls go on");
+    }
+}
+
+#[test]
+fn an_uplink_of_0_2_0_keeps_what_it_had_locked() {
+    let saved = Saved { deficits: [150_000, 0, 52_000, 70_000], locked_deficit: 10_000, ..Saved::default() };
+    let mut meter = Meter::resume(BUDGET, FRAME, saved, uplink(after(0)));
+    assert_eq!((meter.allowance().urgent_bytes, meter.left_bytes()), (0, 728_000));
+    meter.lacks_own = true;
+    assert_eq!(meter.allowance().urgent_bytes, 18_000);
+}
+
+#[test]
+fn what_an_earlier_release_has_advanced_stays_spent() {
+    let saved = Saved { deficits: [100_000, 0, 0, 0], owed_bytes: 300_000, ..Saved::default() };
+    assert_eq!(Meter::new(BUDGET, FRAME, saved, after(0)).left_bytes(), 600_000);
 }
 
 #[test]
@@ -414,8 +491,9 @@ fn after_a_restart_in_the_same_boot_only_the_uptime_or_a_witness_can_reveal_a_lo
         assert_eq!(meter.left_bytes(), left_bytes, "{boot} {first:?} {wall_trusted}");
     }
     let mut meter = start(meter.save(), 1, stepped);
-    for (signed_s, left_bytes) in [(0, 840_000), (3_600, 869_104), (3_600, 869_104), (DAY_S, BUDGET)] {
-        meter.witness(after(signed_s).wall_ms);
+    for (signed_s, left_bytes) in [(0, 840_000), (3_600, 868_479), (3_600, 868_479), (DAY_S, BUDGET)] {
+        let proven_ms = meter.clocks.witness(after(signed_s).wall_ms);
+        meter.pass(proven_ms, true);
         assert_eq!(meter.left_bytes(), left_bytes, "{signed_s}");
     }
 }
@@ -458,24 +536,24 @@ fn answers_that_are_as_long_as_they_may_be_keep_to_the_budget() {
 proptest! {
     #[test]
     fn no_24_hours_carry_more_than_the_budget_whatever_crashes(
-        steps in proptest::collection::vec((0..20_000u64, any::<bool>(), 0..8u8), 1..60),
+        steps in proptest::collection::vec((0..20_000u64, 0..4usize, 0..9u8), 1..60),
+        is_uplink: bool,
     ) {
-        let (mut meter, mut clock_s, mut on_disk) = (fresh(), 0, Saved::default());
+        let start = |saved, now| Meter::resume(BUDGET, FRAME, saved, Start { is_uplink, ..uplink(now) });
+        let (mut meter, mut clock_s, mut on_disk) = (start(Saved::default(), after(0)), 0, Saved::default());
         let mut sent: Vec<(u64, u64)> = Vec::new();
-        for (pause_s, is_urgent, event) in steps {
-            let traffic = Traffic::of(is_urgent);
+        for (pause_s, kind, event) in steps {
+            let traffic = [Traffic::Probe, Traffic::Sequel, Traffic::Ordinary, Traffic::Urgent][kind];
             clock_s += pause_s;
             match event {
-                0 => meter = Meter::new(BUDGET, FRAME, on_disk.clone(), after(clock_s)),
+                0 => meter = start(on_disk.clone(), after(clock_s)),
                 1 => revoke(&mut meter, clock_s),
-                _ => {}
+                _ => meter.lacks_own = event > 4,
             }
             meter.advance(after(clock_s));
-            let send = |meter: &mut Meter| {
-                (event > 5).then(|| meter.advance_to_changes(10_000.0));
-                meter.send(FRAME, traffic)
-            };
-            while send(&mut meter) {
+            meter.allow([Overdraft::Nothing, Overdraft::News, Overdraft::Short][usize::from(event) % 3]);
+            on_disk = meter.take_save().unwrap_or(on_disk);
+            while meter.send(FRAME, traffic) {
                 on_disk = meter.take_save().unwrap_or(on_disk);
                 sent.push((clock_s, FRAME as u64));
             }

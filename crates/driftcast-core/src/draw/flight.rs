@@ -9,6 +9,7 @@ use std::ops::Range;
 
 use super::bursts::Bursts;
 use super::losses::Losses;
+use super::pauses::Kind;
 use crate::Uptime;
 use crate::congestion::{Sample, TIMER_NOISE_US, Window};
 use crate::node::LinkConfig;
@@ -40,7 +41,7 @@ const MAX_OPEN: usize = 256;
 struct Open {
     tag: [u8; 4],
     first: u32,
-    is_urgent: bool,
+    kind: Kind,
     /// The leaves that may still come.
     runs: VecDeque<Range<u32>>,
     /// What a frame takes on the wire, and each symbol's share of that.
@@ -143,7 +144,7 @@ impl Flight {
 
     /// When the pace allows the next ask.
     pub fn ready_at(&self, is_urgent: bool) -> Uptime {
-        if is_urgent && !self.awaited().any(|open| open.is_urgent) { Uptime(0) } else { self.next_ask_at }
+        if is_urgent && !self.awaited().any(|open| open.kind.is_urgent) { Uptime(0) } else { self.next_ask_at }
     }
 
     /// An ask is made only once a part of the window is free, so half of that part is added.
@@ -169,7 +170,7 @@ impl Flight {
             self.window.restart(now, 0);
         }
         let first_bytes = URGENT_FRAMES * (self.config.mtu + self.config.frame_overhead) as u64;
-        let passing_bytes = if is_urgent && !self.awaited().any(|open| open.is_urgent) { first_bytes } else { 0 };
+        let passing_bytes = if is_urgent && !self.awaited().any(|open| open.kind.is_urgent) { first_bytes } else { 0 };
         // After a silence, one short ask at a time finds out what has become of the others.
         let most_bytes = match self.open.iter().any(|open| open.is_overdue) || self.failures.0 > 1 {
             true if self.bytes > 0 && passing_bytes == 0 => 0,
@@ -194,7 +195,7 @@ impl Flight {
         self.open.push_back(Open {
             tag: ask.tag,
             first: runs[0].start,
-            is_urgent: ask.is_urgent,
+            kind: Kind::of(ask.is_urgent, ask.left_kb),
             runs,
             frame_bytes,
             symbol_bytes,
@@ -210,12 +211,12 @@ impl Flight {
         self.next_ask_at = now + pause_us.max(self.config.airtime_us(bytes as usize));
     }
 
-    /// Takes a frame's leaves, and returns the payload that they were asked for.
-    pub fn hear(&mut self, now: Uptime, tag: [u8; 2], leaves: Range<u32>) -> Option<[u8; 4]> {
+    /// Takes a frame's leaves, and returns the payload that they were asked for, with the kind of an ask that is open.
+    pub fn hear(&mut self, now: Uptime, tag: [u8; 2], leaves: Range<u32>) -> Option<([u8; 4], Option<Kind>)> {
         let has_leaf = |run: &Range<u32>| run.contains(&leaves.start);
         let place = self.open.iter().position(|open| open.tag.starts_with(&tag) && open.runs.iter().any(has_leaf));
-        let Some(mut place) = place else { return self.losses.hear_late(tag, leaves) };
-        let Open { tag, asked_at, symbol_bytes, .. } = self.open[place];
+        let Some(mut place) = place else { return self.losses.hear_late(tag, leaves).map(|tag| (tag, None)) };
+        let Open { tag, kind, asked_at, symbol_bytes, .. } = self.open[place];
         self.losses.forget_before(asked_at);
         let overtaking_us = (OVERTAKING_SHARE * self.rtt_us.0) as u64;
         let is_lost =
@@ -253,7 +254,7 @@ impl Flight {
             self.close(now, place);
         }
         self.recount();
-        Some(tag)
+        Some((tag, Some(kind)))
     }
 
     /// Gives the window a sample at the end of each answer, and within one that takes a while about as often as a sender
@@ -337,13 +338,13 @@ impl Flight {
 
     /// Takes back the ask that starts at this leaf, or all for the payload, without counting a loss. Returns whether it
     /// was urgent. The gateway has shown that it is there, so the failures that were only silence are forgiven.
-    pub fn withdraw(&mut self, tag: [u8; 4], first: Option<u32>) -> Option<bool> {
+    pub fn withdraw(&mut self, tag: [u8; 4], first: Option<u32>) -> Option<Kind> {
         let is_meant = |open: &Open| open.tag == tag && first.is_none_or(|first| first == open.first);
-        let is_urgent = self.open.iter().find(|open| is_meant(open))?.is_urgent;
+        let kind = self.open.iter().find(|open| is_meant(open))?.kind;
         self.open.retain(|open| !is_meant(open) && (!open.is_overdue || open.arrived > 0));
         self.failures.0 = 0;
         self.recount();
-        Some(is_urgent)
+        Some(kind)
     }
 
     /// Forgets the asks for payloads that are no longer wanted.

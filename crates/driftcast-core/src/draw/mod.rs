@@ -15,7 +15,7 @@ use std::ops::Range;
 
 pub use self::checklist::Checklist;
 use self::flight::Flight;
-use self::pauses::Pauses;
+use self::pauses::{Kind, Pauses};
 use crate::Uptime;
 use crate::node::{LinkConfig, Traffic};
 use crate::payload::Geometry;
@@ -53,6 +53,14 @@ pub struct Want<'a> {
     pub most_bytes: u64,
     /// The leaves that other gateways have been asked for.
     pub elsewhere: Vec<Range<u32>>,
+}
+
+impl Want<'_> {
+    fn left_kb(&self) -> u32 {
+        let geometry = self.lack.geometry();
+        let symbols: u64 = (0..geometry.blocks).map(|block| u64::from(self.lack.need(block))).sum();
+        (symbols * geometry.symbol_size as u64).div_ceil(1_000) as u32
+    }
 }
 
 /// Asks one gateway for symbols, at the pace at which they arrive.
@@ -96,7 +104,10 @@ impl Drawer {
         self.pauses.is_metered |= wants.iter().any(|want| (1..u64::MAX).contains(&want.most_bytes));
         let mut traffic = None;
         for want in wants {
-            let held_until = self.pauses.held_until(want.tag).max(self.flight.ready_at(want.is_urgent));
+            let held_until = self
+                .pauses
+                .held_until(want.tag, Kind::of(want.is_urgent, want.left_kb()))
+                .max(self.flight.ready_at(want.is_urgent));
             let next_at = if held_until > now {
                 held_until
             } else if out.len() + ASK_BYTES + SEAL_BYTES > self.config.mtu {
@@ -131,18 +142,16 @@ impl Drawer {
         if runs.is_empty() {
             return None;
         }
-        let symbols: u64 = (0..geometry.blocks).map(|block| u64::from(want.lack.need(block))).sum();
-        let left_kb = (symbols * geometry.symbol_size as u64).div_ceil(1_000) as u32;
         let mtu = self.config.mtu.try_into().unwrap_or(u16::MAX);
-        let ask = Ask { tag: want.tag, is_urgent: want.is_urgent, mtu, left_kb, runs };
+        let ask = Ask { tag: want.tag, is_urgent: want.is_urgent, mtu, left_kb: want.left_kb(), runs };
         self.flight.add(now, &ask, frame_bytes, per_frame);
         Some(ask)
     }
 
     /// Takes the leaves of a frame that has passed its check. Returns whether they had been asked for.
     pub fn hear_symbols(&mut self, now: Uptime, tag: [u8; 2], leaves: Range<u32>) -> bool {
-        let Some(tag) = self.flight.hear(now, tag, leaves) else { return false };
-        self.pauses.forget(tag);
+        let Some((tag, kind)) = self.flight.hear(now, tag, leaves) else { return false };
+        self.pauses.forget(tag, kind);
         if self.flight.has_room() {
             self.look_at = Some(now);
         }
@@ -152,9 +161,9 @@ impl Drawer {
     /// Takes what the gateway says in place of symbols. It counts only if it answers an ask that is open.
     pub fn hear(&mut self, now: Uptime, draw: &Draw) {
         match *draw {
-            Draw::Wait { tag, first, pause_ms } => {
-                let Some(is_urgent) = self.flight.withdraw(tag, Some(first)) else { return };
-                self.pauses.wait(now, tag, u64::from(pause_ms) * 1_000, is_urgent);
+            Draw::Wait { tag, first, pause_ms, is_busy } => {
+                let Some(kind) = self.flight.withdraw(tag, Some(first)) else { return };
+                self.pauses.wait(now, (tag, kind), u64::from(pause_ms) * 1_000, is_busy);
             }
             Draw::Absent { tag } if self.flight.withdraw(tag, None).is_some() => self.pauses.miss(now, tag),
             _ => return,

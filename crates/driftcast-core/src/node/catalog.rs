@@ -12,7 +12,8 @@ pub use super::class::Class;
 use super::clock::Clock;
 use super::dates::Dates;
 use super::delegates::Delegates;
-use crate::statement::{Head, Heartbeat, Kind, Release, ReleaseLead, Statement, StatementError, Trust};
+use super::nonces::Nonces;
+use crate::statement::{Head, Heartbeat, Release, ReleaseLead, Statement, StatementError, Trust};
 use crate::storage::Floor;
 use crate::wire::Awaited;
 use crate::{ClassId, ClassName, MAX_CLASSES, Timestamp, Uptime, Version, encoding, hash};
@@ -31,6 +32,8 @@ pub struct Catalog {
     /// The last heartbeat that is known to have been signed after the node started. A device without its floor relies
     /// on it.
     fresh_heartbeat: Option<Heartbeat>,
+    /// What proves that of a heartbeat when the clock cannot.
+    pub nonces: Nonces,
     /// Statements that an operator has called newer than all that the device ever had. Their heartbeats count as fresh.
     pub believed: Vec<Statement>,
     /// When the heartbeat came, and each earlier one that a class's confirmation is from.
@@ -56,6 +59,8 @@ pub struct Catalog {
     pub orphans: Orphans,
     /// Whether the node takes no class, as the issuer's does.
     pub is_issuers: bool,
+    /// See [`Node::relay_others`](super::Node::relay_others).
+    pub has_no_outlet: bool,
 }
 
 impl Catalog {
@@ -71,6 +76,7 @@ impl Catalog {
             trust,
             heartbeat: None,
             fresh_heartbeat: None,
+            nonces: Nonces::default(),
             believed: Vec::new(),
             heartbeat_dates: Dates::default(),
             delegates: Delegates::default(),
@@ -84,6 +90,7 @@ impl Catalog {
             digest: [0; 4],
             twin_root: None,
             orphans: Orphans::default(),
+            has_no_outlet: false,
             is_issuers: config.classes.as_ref().is_some_and(|classes| classes.is_empty()),
         };
         for (name, version) in &floor.versions {
@@ -164,6 +171,7 @@ impl Catalog {
             (class.vouched, class.confirmed) = (None, None);
         }
         (self.heartbeat, self.fresh_heartbeat, self.unreadable, self.twin_root) = (None, None, None, None);
+        self.nonces.fresh = None;
         self.refresh();
     }
 
@@ -194,27 +202,16 @@ impl Catalog {
         listing.is_some_and(|listing| listing.disputes(release.general_body()))
     }
 
-    /// Takes a statement as its class's [rival](Class::rival), or returns `None` if its head shows it to be none. The
-    /// head's signature must have been checked.
-    pub fn take_rival(&mut self, statement: &Statement) -> Option<Result<Release, StatementError>> {
-        let head = statement.head();
-        let lead = ReleaseLead::peek(&head).filter(|_| head.kind == Kind::Release)?;
-        let class = self.classes.get_mut(&ClassId::of(lead.class)).filter(|class| class.may_be_rival(&head, lead))?;
-        Some(Release::open(&self.trust, statement).and_then(|release| {
-            let is_contradicted = |newest: &Release| !newest.may_follow(&release) || newest.overlooks(&release);
-            let contradicts = class.name == release.class && class.newest.iter().any(is_contradicted);
-            let rival = contradicts.then(|| class.rival.insert(release).clone()).ok_or(NO_RIVAL)?;
-            class.hear_release(&rival, &self.trust);
-            Ok(rival)
-        }))
-    }
-
-    /// Whether a release of replaced keys is above the newest that the issuer's node has of its class, and may tell it
-    /// something that the orphans do not.
-    pub fn may_be_orphan(&self, head: &Head<'_>, lead: ReleaseLead<'_>) -> bool {
-        let id = ClassId::of(lead.class);
-        let newest = self.classes.get(&id).map_or(Version::NONE, Class::newest_version);
-        self.is_issuers && head.version > newest && !self.upholds(head, lead) && self.orphans.would_keep(head, lead)
+    /// Keeps `release` as its class's [rival](Class::rival), if it does contradict the newest.
+    pub fn take_rival(&mut self, release: &Release) -> Result<(), StatementError> {
+        let is_contradicted = |newest: &Release| !newest.may_follow(release) || newest.overlooks(release);
+        let class = self.classes.get_mut(&release.class.id());
+        let class = class
+            .filter(|class| class.name == release.class && class.newest.iter().any(is_contradicted))
+            .ok_or(NO_RIVAL)?;
+        class.rival = Some(release.clone());
+        class.hear_release(release, &self.trust);
+        Ok(())
     }
 
     /// The [rivals](Class::rival) that the issuer must hear of.
@@ -239,7 +236,7 @@ impl Catalog {
 
     /// Whether a head may be of a twin root that is worth checking. The node keeps one twin, and that of a later epoch
     /// matters more.
-    fn may_be_twin_root(&self, head: &Head<'_>) -> bool {
+    pub fn may_be_twin_root(&self, head: &Head<'_>) -> bool {
         let held = self.twin_root.as_ref().map_or(1, |twin| twin.head().version.epoch());
         let own = self.trust.roots().get((head.version.epoch() as usize).wrapping_sub(1));
         head.version.epoch() > held && own.is_some_and(|own| !head.is_like(&own.head()))
@@ -262,14 +259,6 @@ impl Catalog {
             let urgent = class.known_releases().find(|it| it.statement() == statement && it.is_urgent_decision());
             class.imported_urgent = urgent.map_or(Version::NONE, |it| it.version).max(class.imported_urgent);
         }
-    }
-
-    /// Whether a neighbour's release may be a shortcut that is sought. The issuer's node is handed its own.
-    pub fn may_be_shortcut(&self, class: &Class, head: &Head<'_>, lead: ReleaseLead<'_>) -> bool {
-        !self.is_issuers
-            && class.name.as_str() == lead.class
-            && class.may_take_shortcut(head.version, lead.urgent, &self.trust)
-            && self.upholds(head, lead)
     }
 
     /// Whether a class's newest release may go on a one-way link. A thief cannot reach the issuer's beam, so of what the
@@ -339,31 +328,6 @@ impl Catalog {
         Some((class, class.releases().find(|release| release.statement() == statement)?))
     }
 
-    /// Whether a statement can never be taken again.
-    pub fn has_passed(&self, head: &Head<'_>) -> bool {
-        let is_old_release = |lead: ReleaseLead<'_>| {
-            let class = self.classes.get(&ClassId::of(lead.class));
-            let is_superseded = class.is_some_and(|class| {
-                head.version <= class.active_head_version()
-                    || (head.version <= class.newest_version() && !class.lacks_urgent(lead.urgent))
-            });
-            (is_superseded || !self.upholds(head, lead))
-                && !class.is_some_and(|class| class.may_be_rival(head, lead) || class.may_take_donor(head.version))
-                && !class.is_some_and(|class| self.may_be_shortcut(class, head, lead))
-                && !self.may_be_orphan(head, lead)
-        };
-        match head.kind {
-            Kind::Root => head.version.epoch() <= self.trust.epoch() && !self.may_be_twin_root(head),
-            Kind::Release => ReleaseLead::peek(head).is_none_or(is_old_release),
-            _ if head.version.epoch() < self.trust.epoch() => true,
-            Kind::Heartbeat if head.signer != 0 => self.delegates.has_passed(head),
-            Kind::Heartbeat => head.version <= self.heartbeat_counter(),
-            Kind::Description => self.descriptions.has_passed(head),
-            // One is enough to show that the program is too old.
-            Kind::Unknown => self.unreadable.is_some(),
-        }
-    }
-
     /// [`Trust::upholds`], for a release's head.
     pub fn upholds(&self, head: &Head<'_>, lead: ReleaseLead<'_>) -> bool {
         self.trust.upholds_signer(head.version.epoch(), head.signer, lead.class)
@@ -426,6 +390,8 @@ impl Catalog {
         let believed = self.heartbeat.as_ref().filter(|heartbeat| self.believed.contains(heartbeat.statement()));
         let fresh_heartbeat = self.fresh_heartbeat.as_ref().or(believed);
         self.first_fresh = still_fresh.or(fresh_heartbeat.map(|heartbeat| heartbeat.time));
+        // A nonce shows when a heartbeat was signed, and not that its date is right.
+        let fresh_heartbeat = fresh_heartbeat.or(self.nonces.fresh.as_ref());
         for (id, class) in &mut self.classes {
             let others = class.in_between.others().filter(|release| class.takes && class.is_eligible(release));
             let fresh: Vec<_> =
@@ -471,6 +437,11 @@ impl Catalog {
     /// Whether a class may be waiting for a fresh heartbeat before its first activation.
     pub fn awaits_vouching(&self) -> bool {
         !self.enrolled && self.classes.values().any(|class| !class.has_sure_floor() && class.targets().next().is_some())
+    }
+
+    /// Whether it waits, and no heartbeat of the issuer's has been fresh yet.
+    pub fn lacks_fresh_heartbeat(&self) -> bool {
+        self.fresh_heartbeat.is_none() && self.nonces.fresh.is_none() && self.awaits_vouching()
     }
 
     /// Whether `release` is sure not to be older than anything that the device ever had. That needs the floor, or a

@@ -26,6 +26,7 @@ use super::partial::Stage;
 use super::waypoint::Waypoint;
 use crate::offers::{self, Reason};
 use crate::payload::{PayloadId, PayloadSpec};
+use crate::secret::Secrets;
 use crate::statement::{Head, Release, ReleaseLead, Trust};
 use crate::{ClassId, ClassName, Timestamp, Uptime, Version};
 
@@ -35,6 +36,10 @@ pub struct Class {
     id: ClassId,
     /// Whether the device activates the class. If not, it only relays it.
     pub takes: bool,
+    /// Whether it is secret, and the device has no key and never had it. It is then only relayed, whatever the settings say.
+    pub is_keyless: bool,
+    /// The device's, once the class has a secret release.
+    pub secrets: Secrets,
     /// The highest version that was ever active.
     pub floor: Option<Version>,
     /// The releases that any other must follow to be activated: the floor's own release, and any minimum from a trust
@@ -126,11 +131,18 @@ pub fn ends_class(release: &Release) -> bool {
     release.retires && release.staged().is_none()
 }
 
+/// Whether the operator wants the device to take the class.
+pub fn is_chosen(name: &ClassName, config: &Config) -> bool {
+    config.classes.as_ref().is_none_or(|taken| name.is_among(taken))
+}
+
 impl Class {
     pub fn new(name: ClassName, config: &Config) -> Self {
-        let takes = config.classes.as_ref().is_none_or(|taken| name.is_among(taken));
+        let takes = is_chosen(&name, config);
         Self {
             takes,
+            is_keyless: false,
+            secrets: Secrets::default(),
             carried: (!takes).then(Carried::default),
             id: name.id(),
             name,
@@ -161,11 +173,21 @@ impl Class {
 
     /// Starts or stops taking the class, if `config` says so now.
     pub fn follow(&mut self, config: &Config) {
-        let Self { takes, carried, in_between, .. } = Self::new(self.name.clone(), config);
+        let takes = is_chosen(&self.name, config) && !self.is_keyless;
         if takes != self.takes {
-            (self.takes, self.carried, self.in_between) = (takes, carried, in_between);
+            (self.takes, self.carried, self.in_between) =
+                (takes, (!takes).then(Carried::default), InBetween::new(takes));
             self.newest.clone().inspect(|newest| self.note_revocation(newest));
         }
+    }
+
+    /// Whether the newest release is secret, or else one that the device has had.
+    pub fn is_secret(&self) -> bool {
+        self.newest.iter().chain(&self.bounds).any(|release| release.secret.is_some())
+    }
+
+    pub fn can_read(&self, release: &Release) -> bool {
+        self.secrets.can_read(release.generation())
     }
 
     pub fn active_version(&self) -> Version {

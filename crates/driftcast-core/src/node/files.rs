@@ -38,6 +38,8 @@ pub struct Files {
     has_news: bool,
     /// The records that are in the store or on their way there. `None` if that is not known.
     heard: Option<Bytes>,
+    /// The given-up revocations that the store has beside the floor.
+    pub given_up: Bytes,
     /// What the store has apart from the notes, if it was saved in this boot.
     spare_clock: Option<Clock>,
     /// The hardware clock's lead at the start, or when the notes were last saved.
@@ -80,7 +82,10 @@ impl Files {
     pub fn save_notes_early(&mut self, now: Uptime, catalog: &Catalog, clock: &Clock, agenda: &mut Agenda) {
         self.has_news = false;
         self.saved_lead_ms = clock.saved(now).hardware_lead_ms.unwrap_or(0);
-        let heard = heard_file::to_bytes(catalog);
+        let (heard, given_up) = (heard_file::to_bytes(catalog), heard_file::given_up_to_bytes(catalog));
+        if std::mem::replace(&mut self.given_up, given_up.clone()) != given_up {
+            agenda.queue(Task::SaveGivenUp(given_up));
+        }
         if self.heard.replace(heard.clone()).is_none_or(|saved| saved != heard) {
             agenda.queue(if heard.is_empty() { Task::Remove(Key::Heard) } else { Task::Write(Key::Heard, heard) });
         }

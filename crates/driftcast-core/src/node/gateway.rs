@@ -96,7 +96,7 @@ impl Node {
     /// What the node's reports would say just now.
     pub fn template(&mut self) -> Template {
         // An issuer learns from its neighbours' reports that they exist, and that a release has left it.
-        let is_curious = self.is_issuers() || self.receipts.is_some() || self.awaits_offer();
+        let is_curious = self.is_issuers() || self.receipts.is_some();
         let digests = self.digests().cloned();
         Template::new(self.state.for_links().0, is_curious, digests)
     }

@@ -14,7 +14,18 @@ const MAGIC: &[u8] = b"heard\x01";
 
 /// Empty if there is nothing to keep.
 pub fn to_bytes(catalog: &Catalog) -> Bytes {
-    let records = Vec::from_iter(catalog.classes.iter().filter_map(|(id, class)| Some((*id, class.record_to_save()?))));
+    encode(
+        Vec::from_iter(catalog.classes.iter().filter_map(|(id, class)| Some((*id, class.record_to_save()?)))),
+        catalog,
+    )
+}
+
+/// The same without the records. The fleet tells a device of those again, but no one can tell it what it once had.
+pub fn given_up_to_bytes(catalog: &Catalog) -> Bytes {
+    encode(Vec::new(), catalog)
+}
+
+fn encode(records: Vec<(ClassId, HeardRecord)>, catalog: &Catalog) -> Bytes {
     let given_up = catalog.classes.iter().flat_map(|(id, class)| class.given_up_to_save().map(move |it| (*id, it)));
     let mut body = [MAGIC, &encoding::encode(&records)].concat();
     let appended = given_up.inspect(|entry| encoding::append(&mut body, entry)).count();

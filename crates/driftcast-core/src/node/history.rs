@@ -77,7 +77,10 @@ impl History {
         releases.sort_by_key(|release| std::cmp::Reverse(release.version));
         releases.dedup();
         let setting = newest.map(|newest| newest.setting());
-        let other = releases.iter().find(|release| !release.is_staged() && Some(release.setting()) != setting);
+        // The newest's capsule is made before it has displaced the active release.
+        let held = self.current.iter().filter(|release| newest.is_some() && is_in_log(release));
+        let others = held.chain(&releases).filter(|release| !release.is_staged() && Some(release.setting()) != setting);
+        let other = others.max_by_key(|release| release.version);
         self.other_setting_at = self.other_setting_at.max(other.map(|release| release.tip()));
         self.former.extend(releases.into_iter().map(|release| Former { release, kept: Vec::new(), depth: 0 }));
     }

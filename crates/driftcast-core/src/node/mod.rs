@@ -34,6 +34,7 @@ mod link;
 mod listener;
 mod mints;
 mod mirrors;
+mod nonces;
 mod none_yet;
 mod notes;
 mod own_classes;
@@ -111,7 +112,8 @@ impl Node {
     /// As [`Self::restore`], for a device that has a draw or groups.
     pub fn restore_as(config: Profile, recovered: Recovered, seed: u64, now: Now) -> Self {
         let (links, free_links, listeners, chains, stirred, receipts, noted, none_yet) = Default::default();
-        let state = State::restore(config, recovered, seed, now);
+        let mut state = State::restore(config, recovered, seed, now);
+        state.catalog.nonces = nonces::Nonces::new(seed, now);
         Self { state, links, free_links, listeners, chains, stirred, receipts, noted, none_yet }
     }
 
@@ -508,6 +510,7 @@ impl Node {
         if let Some(news) = self.state.agenda.news.take() {
             self.noted.note_news(&news);
             self.follow_releases(now);
+            self.follow_nonces(now.uptime, &news);
             for link in self.links.iter_mut().flatten() {
                 link.on_change(self.state.for_links(), now.uptime, &news);
                 self.stirred.insert(link.id());

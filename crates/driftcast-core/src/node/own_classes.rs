@@ -10,7 +10,7 @@ impl Node {
     /// Says whether any of the device's links passes on the classes that it does not take. If none does, it fetches and
     /// keeps no payload of theirs. See `journal/only-the-classes-taken.md`.
     pub fn relay_others(&mut self, now: Now, relays: bool) {
-        if std::mem::replace(&mut self.state.has_no_outlet, !relays) == relays {
+        if std::mem::replace(&mut self.state.catalog.has_no_outlet, !relays) == relays {
             self.state.agenda.plan_is_stale = true;
             self.settle(now);
         }

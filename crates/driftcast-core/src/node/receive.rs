@@ -10,7 +10,7 @@ use super::partial::InsertResult;
 use super::state::State;
 use crate::capsule::Shard;
 use crate::payload::Branch;
-use crate::statement::{Head, StatementError};
+use crate::statement::{Head, Nonce, StatementError};
 use crate::wire::{Advert, MAX_PARTS, Part, Priority};
 use crate::{Now, Uptime};
 
@@ -31,7 +31,9 @@ fn take_parts(state: &mut State, link: &mut Link, chains: &mut Chains, clocks: N
             Part::Branch { tag, ref branch } => traffic = traffic.max(take_branch(state, link, clocks, tag, branch)),
             Part::Fountain { tag, ref branch } => state.hear_fountain(now, tag, branch),
             Part::Subscription(it) if link.kind() == LinkKind::Wire => state.hear_subscription(now, it.symbol_size),
-            Part::Advert(_) | Part::Request(_) if link.kind() == LinkKind::Wire => take_call(state, now, &part),
+            Part::Nonce(it) if link.kind() == LinkKind::Wire => state.catalog.nonces.hear_nonce(now, link.id(), it),
+            Part::NoncePath(siblings) if link.kind() == LinkKind::Wire => take_path(state, siblings),
+            Part::Advert(_) | Part::Request(_) if link.kind() != LinkKind::ReceiveOnly => take_call(state, now, &part),
             Part::Head(_) | Part::Piece(_) => {
                 let Ok(flow) = take_piece(state, link, now, &part) else { break };
                 if flow.is_break() {
@@ -61,7 +63,16 @@ fn take_parts(state: &mut State, link: &mut Link, chains: &mut Chains, clocks: N
     traffic
 }
 
-/// Notes that a wire's peer needs a revocation's own release. The issuer's node is handed all that it offers.
+fn take_path(state: &mut State, siblings: &[Nonce]) {
+    if state.catalog.nonces.hear_path(siblings, state.catalog.heartbeat.as_ref()) {
+        let clock = state.for_status().clock;
+        state.catalog.vouch(&clock);
+        state.agenda.plan_is_stale = true;
+        state.agenda.news.get_or_insert_default();
+    }
+}
+
+/// Notes that a neighbour needs a revocation's own release. The issuer's node is handed all that it offers.
 fn take_call(state: &mut State, now: Uptime, part: &Part<'_>) {
     let Catalog { classes, trust, is_issuers: false, .. } = &mut state.catalog else { return };
     let is_stale = &mut state.agenda.plan_is_stale;

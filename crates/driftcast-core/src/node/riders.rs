@@ -33,9 +33,10 @@ pub fn are_read(catalog: &Catalog) -> bool {
 }
 
 /// The payloads of a release on whose symbols shards may ride: the newest, and a checkpoint that is not part of that.
+/// A class for small devices has none, since those read only plain symbols.
 pub fn carriers_of(release: &Release) -> impl Iterator<Item = &PayloadSpec> {
     let checkpoint = (!release.opens_with_checkpoint).then_some(&release.checkpoint.payload);
-    release.segments.last().into_iter().chain(checkpoint).filter(|spec| spec.codec == CODEC_LINEAR)
+    release.segments.last().into_iter().chain(checkpoint).filter(|spec| spec.codec == CODEC_LINEAR && !release.is_small)
 }
 
 /// The payloads that a listener keeps in memory, shortest first.
@@ -51,11 +52,14 @@ pub fn carriers(catalog: &Catalog, holdings: &Holdings) -> BTreeSet<PayloadId> {
     whole.into_iter().take_while(has_room).map(|spec| spec.id).collect()
 }
 
-/// How many of a frame's last symbols a shard of `shard_bytes` rides on. `None` if minting them would cost a listener more
-/// than one symbol of the longest payload does.
-pub fn symbols_under(spec: &PayloadSpec, shard_bytes: usize) -> Option<u32> {
-    let count = (shard_bytes as u64).div_ceil(spec.symbol_size.into());
-    (count * spec.len <= MAX_LINEAR_BYTES).then_some(count as u32)
+/// The most symbols that a shard may ride on. Minting more would cost a listener more than one symbol of the longest payload.
+pub fn most_symbols_under(spec: &PayloadSpec) -> u32 {
+    (MAX_LINEAR_BYTES / spec.len.max(1)) as u32
+}
+
+/// How many of a frame's last symbols a shard of `shard_bytes` rides on, unless that is too many.
+fn symbols_under(spec: &PayloadSpec, shard_bytes: usize) -> Option<u32> {
+    Some(shard_bytes.div_ceil(spec.symbol_size.into()) as u32).filter(|count| *count <= most_symbols_under(spec))
 }
 
 /// What a frame with a rider is to a listener.
@@ -91,10 +95,11 @@ impl Riders {
         holdings: &Holdings,
     ) -> Use {
         let Some(Part::Branch { tag, branch }) = wire::parts(carrier).next() else { return Use::Nothing };
-        let (shard_bytes, leaves) = (rider.shape.symbol_size(), branch.span.at(0));
+        let shard_bytes = rider.shape.symbol_size();
         if !branch.has_symbols || branch.content.len() < shard_bytes {
             return Use::Nothing;
         }
+        let leaves = branch.span.at(0);
         let known = || holdings.range(tagged(&tag)).map(|(_, holding)| holding);
         if known().filter_map(|holding| holding.partial()).any(|partial| !partial.tree.is_unanchored(&branch)) {
             return Use::Symbols;

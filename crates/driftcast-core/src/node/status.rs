@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::rollout::{RolloutState, RolloutStatus};
 use super::catalog::{Catalog, Class};
-use super::class::Doubt;
+use super::class::{Doubt, is_chosen};
 use super::clock::{Clock, ClockTrust, millis};
 use super::dates::Dates;
 use super::files::Files;
@@ -17,6 +17,7 @@ use super::payloads::Payloads;
 use super::plan::{Setbacks, routes};
 use super::{LinkId, LinkKind, Profile};
 use crate::lists::ListParts;
+use crate::secret::{Cipher, GenerationId, Lack, Secrets};
 use crate::statement::{Draw, GroupName, Heartbeat, OpaClass, Release};
 use crate::{ClassName, Now, Timestamp, Uptime, Version};
 
@@ -72,6 +73,8 @@ pub enum ClassState {
     NoRoom,
     /// The newest version failed the operator's check.
     Rejected,
+    /// The newest version is secret, and the device has no key for it, or has been evicted.
+    NoKey,
     /// The device does not take the class, and holds it for others.
     Relaying,
     /// The issuer calls another bundle the newest, but taking it would undo a later decision or reuse a version. Or a
@@ -95,8 +98,11 @@ pub struct ClassStatus {
     /// device ceased to take the class.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub removed_version: Option<Version>,
-    /// The active bundle's hash, in hexadecimal.
+    /// The active bundle's hash, in hexadecimal. That of a secret bundle is keyed.
     pub sha256: Option<String>,
+    /// Set if the active bundle is secret: the id of the generation of keys that it is in, in hexadecimal.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub secret: Option<String>,
     /// The active bundle's length.
     pub bytes: Option<u64>,
     /// The active version's signed issue time.
@@ -133,6 +139,18 @@ pub struct ClassStatus {
     /// The two classes of a list, after [`Status::merge_lists`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub parts: Option<Box<ListParts>>,
+}
+
+impl ClassStatus {
+    /// What makes [`Self::sha256`] of the active bundle's own hash, unless that needs a secret which is not in `secrets`.
+    pub fn cipher(&self, class: &ClassName, secrets: &Secrets) -> Option<Cipher> {
+        secrets.cipher(class, self.generation())
+    }
+
+    /// [`Self::secret`], as an id.
+    pub fn generation(&self) -> Option<GenerationId> {
+        self.secret.as_ref().map(|id| hex::FromHex::from_hex(id).unwrap_or_default())
+    }
 }
 
 /// How much has come of the payloads that lead to the newest version.
@@ -273,6 +291,13 @@ impl Sources<'_> {
         }
         let active = class.active.as_ref()?;
         if let Some(urgent) = class.given_up_urgent() {
+            if active.is_list {
+                return Some(format!(
+                    "version {} may lack ids of version {urgent}, which another machine signed; that ends once both \
+                     machines have the bucket, or with `driftcast list resume`",
+                    active.version
+                ));
+            }
             return Some(format!(
                 "version {} may undo the urgent version {urgent}, of which its signer did not know; publish the class again, \
                  urgently, with both changes",
@@ -299,6 +324,18 @@ impl Sources<'_> {
             && (!release.retires || heartbeat.iter().any(is_other))
     }
 
+    /// Why the device cannot read the newest version of a class that it should take.
+    fn lack_of_key(&self, class: &Class) -> Option<String> {
+        let newest = class.newest.as_ref().filter(|it| !class.can_read(it) && it.version > class.active_version())?;
+        let advice = match class.secrets.lack().filter(|_| is_chosen(&class.name, self.config))? {
+            lack @ Lack::NoKey => {
+                format!("{lack}; give it one with `driftcast device init --key`, or leave the class out of --class")
+            }
+            lack => format!("{lack}; give it a new key with `driftcast device init --key`"),
+        };
+        Some(format!("version {} is secret, and {advice}", newest.version))
+    }
+
     fn class_status(&self, class: &Class, ages: &Ages, now: Uptime) -> ClassStatus {
         let (active, target) = (class.active.as_ref().filter(|active| !active.retires), class.targets().next());
         // A release that is on its way ends a dispute, but not the doubt about a bundle that may be a thief's.
@@ -317,7 +354,9 @@ impl Sources<'_> {
         let is_only_doubted = class.doubt() == Some(Doubt::LeftOut)
             && newest == class.active_version()
             && !active.is_some_and(|active| self.is_abandoned(active));
+        let lack_of_key = self.lack_of_key(class);
         let state = match active {
+            _ if lack_of_key.is_some() => ClassState::NoKey,
             _ if !class.takes => ClassState::Relaying,
             None if class.floor.is_some() && class.active.is_none() => ClassState::Recovering,
             _ if rejection.is_some() => ClassState::Rejected,
@@ -329,7 +368,9 @@ impl Sources<'_> {
             None if class.active.is_some() => ClassState::Retired,
             None => ClassState::Empty,
         };
-        let note = if let Some(rejection) = rejection {
+        let note = if lack_of_key.is_some() {
+            lack_of_key
+        } else if let Some(rejection) = rejection {
             Some(rejection.reason.clone())
         } else if shortage.is_some() {
             shortage
@@ -359,6 +400,7 @@ impl Sources<'_> {
                 .floor
                 .filter(|_| !class.takes || class.active.as_ref().is_some_and(|active| active.retires)),
             sha256: active.map(|active| hex::encode(active.sha256)),
+            secret: active.and_then(|active| active.generation()).map(hex::encode),
             bytes: active.map(|active| active.len),
             issued_unix_s: active.map(|active| active.issued.unix_ms() as f64 / 1000.0),
             active_since_unix_s: None,

@@ -74,13 +74,32 @@ fn a_relay_two_wires_from_the_issuer_beams_sixty_four_classes_in_ten_minutes() {
 }
 
 #[test]
-#[should_panic = "an open bug"]
 fn a_relay_that_is_fed_by_parcels_beams_sixty_four_classes_in_ten_minutes() {
     let mut uplink = Uplink::new(64, 1500);
     uplink.device = uplink.newest.iter().fold(Device::new(&uplink.signer, 3, BEAM), Device::holding);
     let mut truck = uplink.listener();
     play(&mut truck, &uplink.send(600), 0.2);
-    assert!(uplink.lacked_by(&truck) == 0, "an open bug");
+    assert_eq!(uplink.lacked_by(&truck), 0);
+}
+
+#[test]
+fn a_relay_without_a_fountain_brings_each_class_to_99_percent_in_ten_stays_of_a_minute() {
+    for (classes, bytes, is_change) in [(64, 1500, false), (40, 2500, false), (64, 700, true)] {
+        let mut uplink = Uplink::new(classes, if is_change { 5000 } else { bytes });
+        let before = Vec::from_iter(uplink.newest.iter().filter(|_| is_change).cloned());
+        (0..before.len()).for_each(|class| uplink.add_to(class, bytes, false));
+        uplink.device = uplink.newest.iter().fold(Device::new(&uplink.signer, 3, BEAM), Device::holding);
+        let minutes = Vec::from_iter((0..50).map(|_| uplink.send(60)));
+        let lacked = |seed| {
+            let mut truck = before.iter().fold(uplink.listener(), Device::holding);
+            let mut rng = fastrand::Rng::with_seed(seed);
+            truck.pass(seed);
+            minutes.chunks(5).for_each(|some| play(&mut truck, &some[rng.usize(..5)], 0.2));
+            uplink.lacked_by(&truck)
+        };
+        let lacked: usize = (0..20).map(lacked).sum();
+        assert!(lacked <= 20 * classes / 100, "{lacked} of {classes} classes of {bytes} bytes, on 20 trucks");
+    }
 }
 
 #[test]
@@ -91,6 +110,22 @@ fn an_edition_that_the_wires_have_lost_comes_again_after_a_heartbeat() {
     let issuer = &mut chain.uplink.device;
     issuer.node.import(issuer.now, driftcast_core::parcel::Parcel { statements, payloads: Vec::new() });
     assert!(chain.run(20, false).iter().any(|frame| is_fountains(frame)));
+}
+
+#[test]
+fn a_relay_whose_editions_have_stopped_beams_the_later_releases_in_ten_minutes() {
+    for changed in [32, 64] {
+        let mut chain = Chain::new(64, true);
+        chain.run(30, false);
+        let mut truck = chain.uplink.newest.iter().fold(chain.uplink.listener(), Device::holding);
+        (0..changed).for_each(|class| chain.uplink.add_to(class, 700, false));
+        let statements = vec![chain.uplink.signer.heartbeat(START_MS + 300_000)];
+        let issuer = &mut chain.uplink.device;
+        issuer.node.import(issuer.now, driftcast_core::parcel::Parcel { statements, payloads: Vec::new() });
+        chain.run(30, true);
+        play(&mut truck, &chain.run(600, true), 0.2);
+        assert_eq!(chain.uplink.lacked_by(&truck), 0, "{changed} classes");
+    }
 }
 
 #[test]

@@ -1,9 +1,10 @@
-//! How a beam shares its airtime between a fountain, plain lanes and roots.
+//! How a beam shares its airtime between a fountain, plain tracks and roots.
 
+use driftcast_core::statement::{Delivery, ReleaseBody};
 use driftcast_core::wire::{self, Part};
 use driftcast_format::relay::Relay;
 
-use crate::fountains::{Uplink, is_fountains, play};
+use crate::fountains::{BEAM, Uplink, is_fountains, play};
 use crate::rig::*;
 
 fn current_truck(uplink: &Uplink) -> Device {
@@ -58,6 +59,33 @@ fn a_listener_that_gets_no_capsule_has_a_new_revocation_in_ten_minutes() {
 }
 
 #[test]
+fn a_class_for_small_devices_arrives_in_plain_frames_beside_riders_and_a_fountain() {
+    for classes in [1, 40] {
+        let mut uplink = Uplink::signed_by(Signer::newest(BEAM.mtu, 4), classes, 1500, BEAM);
+        let publish = |uplink: &mut Uplink, Published { release, bundle, payloads }| {
+            let delivery = Delivery { is_small: true, ..release.delivery.clone() };
+            let small = uplink.signer.sign_body(ReleaseBody { delivery, ..(*release).clone() }, &bundle, payloads);
+            uplink.device.node.import(uplink.device.now, small.parcel());
+            small
+        };
+        let first = uplink.signer.whole("gate", &noise(1, 300), false);
+        let mut reader = uplink.listener().holding(&publish(&mut uplink, first));
+        // The other class's revocation would ride on the small one's symbols.
+        for (bytes, is_small_urgent, seconds) in [(400, true, 60), (20_000, false, 600)] {
+            let step = uplink.signer.step("gate", &noise(bytes as u64, bytes), is_small_urgent);
+            let small = publish(&mut uplink, step);
+            uplink.add_to(0, 400, !is_small_urgent);
+            wait(&mut uplink, 60);
+            let mut frames = wait(&mut uplink, seconds);
+            let is_plain = |part: Part<'_>| matches!(part, Part::Head(_) | Part::Piece(_) | Part::Branch { .. });
+            frames.retain(|frame| !is_fountains(frame) && wire::parts(frame).next().is_some_and(is_plain));
+            play(&mut reader, &frames, 0.1);
+            assert!(reader.has(&small), "{bytes} bytes beside {classes} classes");
+        }
+    }
+}
+
+#[test]
 fn a_new_root_comes_in_every_stay_of_a_quarter_of_a_minute_beside_a_fountain() {
     let mut uplink = Uplink::new(40, 20_000);
     let trucks = [(); 20].map(|()| uplink.listener());
@@ -104,12 +132,12 @@ fn late_trucks(trucks: u64, classes: usize, bundle_bytes: usize) -> usize {
 }
 
 #[test]
-fn a_large_fountain_goes_out_once_lanes_alone_would_miss_the_ten_minutes() {
+fn a_large_fountain_goes_out_once_tracks_alone_would_miss_the_ten_minutes() {
     assert_eq!([late_trucks(20, 24, 3500), late_trucks(20, 32, 2300)], [0, 0]);
 }
 
 #[test]
-fn a_beam_whose_lanes_would_only_just_do_brings_each_truck_all_its_classes() {
+fn a_beam_whose_tracks_would_only_just_do_brings_each_truck_all_its_classes() {
     assert_eq!(late_trucks(60, 40, 1400), 0);
 }
 

@@ -26,7 +26,10 @@ impl Uplink {
     }
 
     pub fn with_link(classes: usize, bundle_bytes: usize, link: LinkConfig) -> Self {
-        let mut signer = Signer::new(BEAM.mtu, 12);
+        Self::signed_by(Signer::new(BEAM.mtu, 12), classes, bundle_bytes, link)
+    }
+
+    pub fn signed_by(mut signer: Signer, classes: usize, bundle_bytes: usize, link: LinkConfig) -> Self {
         let config = Config { classes: Some([].into()), ..Config::default() };
         let publish = |class: usize| signer.whole(&format!("zone{class}"), &noise(class as u64, bundle_bytes), false);
         let newest: Vec<_> = (0..classes).map(publish).collect();
@@ -97,7 +100,7 @@ pub fn is_fountains(frame: &[u8]) -> bool {
 fn edition_in(frame: &[u8]) -> Option<Edition> {
     let Some(Part::Head(head)) = wire::parts(frame).next() else { return None };
     Head::parse(head).ok().filter(|head| head.kind == Kind::Description)?;
-    Some(*Description::open(&vec![head.to_vec().into()].try_into().unwrap()).unwrap())
+    Some(Description::unverified(&vec![head.to_vec().into()].try_into().unwrap()).unwrap())
 }
 
 pub fn play(truck: &mut Device, frames: &[Vec<u8>], loss: f64) {
@@ -242,7 +245,8 @@ fn replayed_descriptions_buy_one_check_each_and_displace_no_progress() {
     let symbol = frames.iter().rfind(|frame| edition_in(frame).is_none()).unwrap();
     let replay = |age: u8| {
         let old = Edition { version: Version(current.version.0 - u64::from(age)), root: [age; 12], ..current };
-        let description = wire::fountain::description_frame(&Description::open(&uplink.sign(&old)).unwrap());
+        let signed = uplink.signer.trust.check(uplink.sign(&old)).unwrap();
+        let description = wire::fountain::description_frame(&Description::open(&signed).unwrap());
         [description, [&symbol[..4], &old.tag(), &symbol[6..]].concat()]
     };
     let replays: Vec<_> = (1..=100).rev().flat_map(replay).collect();

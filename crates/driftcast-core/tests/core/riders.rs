@@ -1,4 +1,4 @@
-//! A beam's shards that ride on the symbols of other lanes.
+//! A beam's shards that ride on the symbols of other tracks.
 
 use driftcast_core::capsule::{Capsule, Rider};
 use driftcast_core::wire::{self, Part};
@@ -15,7 +15,13 @@ struct Scene {
 }
 
 impl Scene {
-    fn new(mut signer: Signer, earlier_steps: u64) -> Self {
+    fn new(signer: Signer, earlier_steps: u64) -> Self {
+        let mtu = signer.mtu;
+        Self::with_frames(signer, earlier_steps, mtu)
+    }
+
+    /// The beam's frames may be longer than those that the issuer has cut its symbols for.
+    fn with_frames(mut signer: Signer, earlier_steps: u64, mtu: usize) -> Self {
         let grow = |signer: &mut Signer, old: &Published, bytes, is_urgent| {
             let bundle = [&old.bundle[..], &noise(signer.time.0, bytes)].concat();
             signer.step(old.release.class.as_str(), &bundle, is_urgent)
@@ -25,6 +31,7 @@ impl Scene {
         let first = signer.whole("list", &noise(2, 300_000), false);
         let old_list = (0..earlier_steps).fold(first, |old, _| grow(&mut signer, &old, 400, false));
         let list = grow(&mut signer, &old_list, 400, true);
+        signer.mtu = mtu;
         let sender = sender(&signer, &rules).holding(&list);
         Self { signer, list: [old_list, list], rules: [old_rules, rules], sender }
     }
@@ -75,6 +82,19 @@ fn riders_alone_bring_a_revocation_to_a_truck_that_has_their_carrier() {
             riders[..4].iter().for_each(|frame| truck.hear(frame));
         }
         assert_eq!(trucks.map(|truck| truck.has(&scene.list[1])), [false, true], "at {mtu}");
+    }
+}
+
+#[test]
+fn shards_ride_on_the_symbols_of_an_issuer_with_the_smallest_frames() {
+    for mtu in [256, 340, 512, 1400] {
+        let mut scene = Scene::with_frames(Signer::newest(200, 4), 2, mtu);
+        let frames = scene.frames(1500);
+        let mut truck = scene.truck(&[&scene.list[0], &scene.rules[1]]);
+        frames.iter().filter(|frame| has_rider(frame)).take(4).for_each(|frame| truck.hear(frame));
+        assert!(truck.has(&scene.list[1]), "at {mtu}");
+        let mut straggler = scene.truck(&[&scene.rules[0]]);
+        assert!(frames_for(&scene.rules[1], &mut straggler, &frames, |_| Vec::new()).is_some(), "at {mtu}");
     }
 }
 
@@ -170,6 +190,16 @@ fn false_riders_make_a_truck_mint_ten_symbols_a_second_at_most() {
     assert_eq!(truck.node.counters().refused.bad_capsules, 60);
     frames.iter().filter(|frame| is_shard(frame)).take(2).for_each(|frame| truck.hear(frame));
     assert!(truck.has(&scene.list[1]));
+}
+
+#[test]
+fn a_rider_on_tree_nodes_is_dropped() {
+    let rider = [&[0x1d, 13, 0, 0, 0][..], &(16u32 << 13 | 100).to_le_bytes()[..3], &[0; 7]].concat();
+    let frame = [&rider[..], &[0x21, 0, 0, 0, 1, 1], &[0; 32]].concat();
+    let mut truck = listener(&Signer::newest(340, 4));
+    assert!(has_rider(&frame));
+    truck.hear(&frame);
+    assert_eq!(truck.node.counters().refused.unwanted_symbols, 1);
 }
 
 #[test]

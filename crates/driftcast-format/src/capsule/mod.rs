@@ -111,6 +111,11 @@ impl Capsule {
         fits.then_some(Self { shape: shape.checked()?, bytes, payload_bytes: payload.len() })
     }
 
+    /// The same bytes in symbols of another size. `None` if that is over a limit.
+    pub fn with_symbol_size(&self, symbol_size: usize) -> Option<Self> {
+        Some(Self { shape: Shape { symbol_size, ..self.shape }.checked()?, ..self.clone() })
+    }
+
     /// What its shards say about it.
     pub fn shape(&self) -> Shape {
         self.shape

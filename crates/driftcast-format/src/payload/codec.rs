@@ -7,7 +7,7 @@ use bytes::Bytes;
 use raptorq::{EncodingPacket, ObjectTransmissionInformation, SourceBlockDecoder, SourceBlockEncoder};
 
 use super::plans::plan;
-use super::tree::Salt;
+use super::proof::Salt;
 use super::{
     CODEC_LINEAR, CODEC_RAPTORQ, Geometry, MerkleCap, Node, Nodes, PayloadSpec, SUBTREE_HEIGHT, SUBTREE_LEAVES, digest,
     linear,

@@ -1,6 +1,6 @@
 //! How a payload's length and symbol size determine its blocks and its tree, and which symbol size to choose.
 
-use std::ops::Range;
+use core::ops::Range;
 
 use super::{CODEC_LINEAR, NODE_BYTES};
 use crate::{MIN_MTU, encoding};
@@ -19,8 +19,8 @@ pub(super) const EXPANSION: u32 = 16;
 const MAX_LINEAR_HEIGHT: u8 = 12;
 /// The smallest size chosen for the linear codec's symbols, which is what the smallest MTU has room for.
 pub const MIN_LINEAR_SYMBOL_BYTES: u64 = MIN_MTU as u64 - LEAN_FRAME_BYTES;
-/// Larger symbols would pad a small step.
-const MAX_LINEAR_SYMBOL_BYTES: u64 = 400;
+/// The largest size chosen for them. Larger symbols would pad a small step.
+pub const MAX_LINEAR_SYMBOL_BYTES: u64 = 400;
 /// A frame's header with two nodes. The largest linear symbol leaves this much of a short frame.
 pub const LEAN_FRAME_BYTES: u64 = 8 + 2 * NODE_BYTES as u64;
 /// The same with a whole path.

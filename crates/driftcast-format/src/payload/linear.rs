@@ -6,20 +6,12 @@
 
 use std::ops::Range;
 
+pub(crate) use super::coefficients;
 use super::{Digest, Geometry, PayloadSpec};
 use crate::algebra::{Octet, Symbol};
-use crate::hash;
 
 /// Rows are padded to whole vectors, since the field's routines take the rest a byte at a time.
 const VECTOR_BYTES: usize = 64;
-
-/// One coefficient for each source symbol, none of them zero. The digest differs from release to release: with the
-/// same coefficients again, a later leaf would only repeat an earlier one.
-pub(crate) fn coefficients(digest: &Digest, leaf: u32, symbols: u32) -> impl Iterator<Item = u8> {
-    let draw =
-        move |counter: u8| hash::cut::<32>(&[b"driftcast coefficients\0", digest, &leaf.to_le_bytes(), &[counter]]);
-    (0..=u8::MAX).flat_map(draw).map(|byte| byte.max(1)).take(symbols as usize)
-}
 
 pub(crate) fn row(mut bytes: Vec<u8>, len: usize) -> Symbol {
     bytes.resize(len.next_multiple_of(VECTOR_BYTES), 0);

@@ -1,6 +1,6 @@
 //! The top of a payload's tree, from the roots of the subtrees up. With it, any subtree can be minted alone.
 
-use super::tree::Salt;
+use super::proof::Salt;
 use super::{NODE_BYTES, Node, Nodes, PayloadSpec, SUBTREE_HEIGHT};
 
 /// The nodes of a payload's tree from the roots of its subtrees up.

@@ -3,27 +3,43 @@
 //! A payload is cut into blocks. Each block commits to a power of two of repair symbols, which are the leaves of
 //! one tree. A [`Subtree`] is 256 leaves, minted in one go; the [`MerkleCap`] is the tree above the subtrees.
 
+#[cfg(feature = "std")]
 mod codec;
+#[cfg(feature = "std")]
 pub mod fountain;
 mod geometry;
+#[cfg(feature = "std")]
 pub mod linear;
+#[cfg(feature = "std")]
 mod merkle_cap;
+#[cfg(feature = "std")]
 mod plans;
+mod proof;
+#[cfg(feature = "std")]
 pub mod rank;
+#[cfg(feature = "std")]
 mod tree;
 
-use std::fmt;
-use std::str::FromStr;
+use core::fmt;
+use core::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
+#[cfg(feature = "std")]
 #[doc(hidden)]
 pub use codec::solve;
+#[cfg(feature = "std")]
 pub use codec::{Coder, Subtree};
-pub use geometry::{Geometry, LEAN_FRAME_BYTES, MIN_LINEAR_SYMBOL_BYTES, SUBTREE_HEIGHT, SUBTREE_LEAVES};
+pub use geometry::{
+    Geometry, LEAN_FRAME_BYTES, MAX_LINEAR_SYMBOL_BYTES, MIN_LINEAR_SYMBOL_BYTES, SUBTREE_HEIGHT, SUBTREE_LEAVES,
+};
+#[cfg(feature = "std")]
 pub use merkle_cap::MerkleCap;
+#[cfg(feature = "std")]
 pub use plans::trim_plans;
-pub use tree::{Branch, NODE_BYTES, Node, Nodes, ProofError, Span, Tree};
+pub use proof::{Branch, NODE_BYTES, Node, Nodes, ProofChecker, ProofError, ROOT_PLACE, Span};
+#[cfg(feature = "std")]
+pub use tree::Tree;
 
 use crate::{MAX_BUNDLE_BYTES, encoding, hash};
 
@@ -43,6 +59,14 @@ fn digest(sha256: &[u8; 32], symbol_size: u16) -> Digest {
     hash::cut(&[b"driftcast payload\0", &symbol_size.to_le_bytes(), sha256])
 }
 
+/// A linear leaf's coefficient for each source symbol, none of them zero. The digest differs from release to release: with
+/// the same coefficients again, a later leaf would only repeat an earlier one.
+pub fn coefficients(digest: &Digest, leaf: u32, symbols: u32) -> impl Iterator<Item = u8> {
+    let draw =
+        move |counter: u8| hash::cut::<32>(&[b"driftcast coefficients\0", digest, &leaf.to_le_bytes(), &[counter]]);
+    (0..=u8::MAX).flat_map(draw).map(|byte| byte.max(1)).take(symbols as usize)
+}
+
 /// A hash of all that a release says about a payload. A key that signs another payload's digest with a false root
 /// thus names a payload of its own, and cannot take the other's place.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -51,7 +75,7 @@ pub struct PayloadId(pub [u8; 12]);
 impl PayloadId {
     /// The first bytes, which stand for the payload in a frame.
     pub fn tag<const N: usize>(&self) -> [u8; N] {
-        std::array::from_fn(|i| self.0[i])
+        core::array::from_fn(|i| self.0[i])
     }
 }
 

@@ -1,6 +1,8 @@
 //! Which revocations and decisions the signers of a delegated class have heard of. Each release hands that on to the next
 //! as version vectors, so anyone can tell that a release was replaced unheard, however many have followed.
 
+use alloc::vec::Vec;
+
 use super::{Awareness, Place, Release, ReleaseKey, SignerId, Trust};
 use crate::Version;
 
@@ -58,6 +60,6 @@ impl Subject {
 impl ReleaseKey {
     /// Its name in an [`Awareness`]. The issuer's successive keys are one signer.
     pub fn signer_id(&self) -> SignerId {
-        std::array::from_fn(|place| if self.is_delegated() { self.key.0[place] } else { 0 })
+        core::array::from_fn(|place| if self.is_delegated() { self.key.0[place] } else { 0 })
     }
 }

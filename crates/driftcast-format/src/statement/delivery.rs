@@ -3,7 +3,8 @@
 //! A class's log only grows, and a *position* names one of its bytes for good. A release carries the steps that lead
 //! to its bundle, and leaves *gaps* for steps that were undone. An *offset* counts only the bytes that it carries.
 
-use std::ops::Range;
+use alloc::vec::Vec;
+use core::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +29,8 @@ const GAPS: u32 = 19;
 const IS_CARRIED: u32 = 20;
 const IS_LIST: u32 = 21;
 const PATCHES_LINES: u32 = 23;
+const SECRET: u32 = 25;
+const IS_SMALL: u32 = 40;
 
 /// The payloads from which a release's bundle can be rebuilt.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +58,12 @@ pub struct Delivery {
     /// Whether some step patches a file by its lines. 0.2.0 cannot apply that, and this makes it ask for an upgrade.
     #[serde(skip)]
     pub patches_lines: bool,
+    /// Set in a secret class: the id of the generation of keys in which the bundle was chosen.
+    #[serde(skip)]
+    pub secret: Option<[u8; 6]>,
+    /// Whether the class is meant for small devices too. See [`ReleaseBody::has_small_forms`](super::ReleaseBody::has_small_forms).
+    #[serde(skip)]
+    pub is_small: bool,
 }
 
 /// Some recent version, whole and compressed.
@@ -90,6 +99,8 @@ impl Delivery {
             is_carried,
             is_list,
             patches_lines,
+            secret: None,
+            is_small: false,
         }
     }
 
@@ -113,7 +124,7 @@ impl Delivery {
         let opening = if self.opens_with_checkpoint { self.checkpoint.payload.len } else { 0 };
         self.segments.iter().scan((0, opening), |(end, opening), segment| {
             let start = *end;
-            *end += segment.len - std::mem::take(opening);
+            *end += segment.len - core::mem::take(opening);
             Some((start..*end, segment))
         })
     }
@@ -201,11 +212,13 @@ impl Delivery {
         fields.put(IS_CARRIED, self.is_carried.then_some(()));
         fields.put(IS_LIST, self.is_list.then_some(()));
         fields.put(PATCHES_LINES, self.patches_lines.then_some(()));
+        fields.put(SECRET, self.secret);
+        fields.put(IS_SMALL, self.is_small.then_some(()));
     }
 
     /// Reads the rest of a body, and returns the fields that are not the delivery's.
     pub(super) fn read(format: u8, mut rest: &[u8]) -> Result<(Self, Fields), StatementError> {
-        let (checkpoint, log_start, segments) = encoding::take(&mut rest).ok_or(StatementError::Malformed)?;
+        let (checkpoint, log_start, segments) = encoding::take_sparingly(&mut rest).ok_or(StatementError::Malformed)?;
         let mut fields = Fields::read(format, rest)?;
         let delivery = Self {
             opens_with_checkpoint: fields.take::<()>(OPENS_WITH_CHECKPOINT)?.is_some(),
@@ -215,6 +228,8 @@ impl Delivery {
             is_carried: fields.take::<()>(IS_CARRIED)?.is_some(),
             is_list: fields.take::<()>(IS_LIST)?.is_some(),
             patches_lines: fields.take::<()>(PATCHES_LINES)?.is_some(),
+            is_small: fields.take::<()>(IS_SMALL)?.is_some(),
+            secret: fields.take(SECRET)?,
             ..Self::new(checkpoint, log_start, segments)
         };
         Ok((delivery, fields))

@@ -4,7 +4,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use super::fields::Fields;
-use super::{Kind, SecretKey, Statement, StatementError, Trust, Unstamped, require};
+use super::{Checked, Kind, SecretKey, Statement, StatementError, Trust, Unstamped, require};
 use crate::encoding;
 use crate::payload::fountain::Edition;
 
@@ -27,15 +27,19 @@ fn validate(edition: &Edition) -> Result<(), StatementError> {
 pub struct Description(Arc<(Edition, Statement)>);
 
 impl Description {
-    /// `statement`'s head must have passed [`Trust::check_head`].
-    #[doc(hidden)]
-    pub fn open(statement: &Statement) -> Result<Self, StatementError> {
+    /// Reads a description, and checks that it is valid.
+    pub fn open(statement: &Checked) -> Result<Self, StatementError> {
+        Ok(Self(Arc::new((Self::unverified(statement)?, Statement::clone(statement)))))
+    }
+
+    /// The edition that a statement names, whoever has signed it.
+    pub fn unverified(statement: &Statement) -> Result<Edition, StatementError> {
+        statement.head().expect_kind(Kind::Description)?;
         let bytes = statement.body();
         let mut rest = &bytes[..];
         let edition = encoding::take(&mut rest).ok_or(StatementError::Malformed)?;
         Fields::read(statement.head().format, rest)?.refuse_critical()?;
-        validate(&edition)?;
-        Ok(Self(Arc::new((edition, statement.clone()))))
+        validate(&edition).map(|()| edition)
     }
 
     /// As it was signed, to be passed on.

@@ -1,5 +1,10 @@
 //! What every statement shares: a stamped, signed head, and further pieces chained to it by hash.
 
+use alloc::vec;
+use alloc::vec::Vec;
+use core::marker::PhantomData;
+use core::ops::Deref;
+
 use bytes::Bytes;
 use ed25519_dalek::Signature;
 use serde::de::{self, Deserializer, SeqAccess, Visitor};
@@ -97,8 +102,13 @@ impl<'a> Head<'a> {
         work(&hash::sha256(unstamped(self.bytes)), self.nonce())
     }
 
+    /// Each kind has keys of its own, so a signature of one kind must not pass for another's.
+    pub(super) fn expect_kind(&self, kind: Kind) -> Result<(), StatementError> {
+        if self.kind == kind { Ok(()) } else { Err(StatementError::Malformed) }
+    }
+
     pub(super) fn nonce(&self) -> [u8; NONCE_BYTES] {
-        std::array::from_fn(|i| self.bytes[i])
+        core::array::from_fn(|i| self.bytes[i])
     }
 
     /// Unlike the stamp, it is the same in every copy of a statement.
@@ -144,17 +154,42 @@ fn split_piece(piece: &[u8]) -> Option<(Option<Link>, &[u8])> {
     split_link(has_more != 0, rest)
 }
 
-/// A statement whose pieces are still arriving.
+/// A statement whose pieces are still arriving. `S` is what it becomes, which is [`Checked`] if it was begun by
+/// [`Trust::check_head`](super::Trust::check_head).
 #[derive(Clone, Debug)]
-pub struct Assembly {
+pub struct Assembly<S = Statement> {
     pieces: Vec<Bytes>,
     next: Option<Link>,
+    becomes: PhantomData<S>,
 }
 
 impl Assembly {
-    /// Starts with a head whose signature has been checked.
+    /// Starts with a head that nobody has checked.
     pub fn new(head: &Head<'_>) -> Self {
-        Self { pieces: vec![Bytes::copy_from_slice(head.bytes)], next: head.next }
+        Self::begin(head)
+    }
+
+    /// The statement, if every piece is there.
+    pub fn finish(self) -> Option<Statement> {
+        self.is_whole().then_some(Statement { pieces: self.pieces })
+    }
+}
+
+impl Assembly<Checked> {
+    /// The statement, if every piece is there.
+    pub fn finish(self) -> Option<Checked> {
+        self.is_whole().then_some(Checked(Statement { pieces: self.pieces }))
+    }
+}
+
+impl<S> Assembly<S> {
+    pub(super) fn begin(head: &Head<'_>) -> Self {
+        Self { pieces: vec![Bytes::copy_from_slice(head.bytes)], next: head.next, becomes: PhantomData }
+    }
+
+    /// The length of the pieces that have come.
+    pub fn len_bytes(&self) -> usize {
+        self.pieces.iter().map(Bytes::len).sum()
     }
 
     /// The head's bytes.
@@ -167,7 +202,7 @@ impl Assembly {
         let link = Some(link_to(piece));
         let place = assemblies.iter().position(|assembly| assembly.next == link)?;
         let assembly = &mut assemblies[place];
-        if assembly.pieces.iter().map(Bytes::len).sum::<usize>() + piece.len() > MAX_STATEMENT_BYTES {
+        if assembly.len_bytes() + piece.len() > MAX_STATEMENT_BYTES {
             return None;
         }
         assembly.next = split_piece(piece)?.0;
@@ -179,10 +214,31 @@ impl Assembly {
     pub fn is_whole(&self) -> bool {
         self.next.is_none()
     }
+}
 
-    /// The statement, if every piece is there.
-    pub fn finish(self) -> Option<Statement> {
-        self.is_whole().then_some(Statement { pieces: self.pieces })
+/// A statement whose stamp and signature a [`Trust`](super::Trust) has found right. Nothing else can make one.
+///
+/// ```compile_fail,E0308
+/// use driftcast_format::statement::{Heartbeat, Statement};
+///
+/// fn believe(unchecked: &Statement) -> bool {
+///     Heartbeat::open(unchecked).is_ok()
+/// }
+/// ```
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Checked(pub(super) Statement);
+
+impl Deref for Checked {
+    type Target = Statement;
+
+    fn deref(&self) -> &Statement {
+        &self.0
+    }
+}
+
+impl From<Checked> for Statement {
+    fn from(checked: Checked) -> Self {
+        checked.0
     }
 }
 
@@ -218,6 +274,11 @@ impl Statement {
         &self.pieces
     }
 
+    /// The length of its pieces.
+    pub fn len_bytes(&self) -> usize {
+        self.pieces.iter().map(Bytes::len).sum()
+    }
+
     /// The first piece, taken apart.
     pub fn head(&self) -> Head<'_> {
         Head::parse(&self.pieces[0]).expect("the head was parsed when the statement was assembled")
@@ -226,7 +287,7 @@ impl Statement {
     /// What was cut into the pieces.
     pub fn body(&self) -> Vec<u8> {
         let later = self.pieces[1..].iter().filter_map(|piece| split_piece(piece)).map(|(_, chunk)| chunk);
-        std::iter::once(self.head().chunk).chain(later).flatten().copied().collect()
+        Vec::from_iter(core::iter::once(self.head().chunk).chain(later)).concat()
     }
 }
 
@@ -237,7 +298,7 @@ impl TryFrom<Vec<Bytes>> for Statement {
         let (head, rest) = pieces.split_first().ok_or(StatementError::Malformed)?;
         let mut assembly = Assembly::new(&Head::parse(head)?);
         for piece in rest {
-            Assembly::offer(std::slice::from_mut(&mut assembly), piece).ok_or(StatementError::Malformed)?;
+            Assembly::offer(core::slice::from_mut(&mut assembly), piece).ok_or(StatementError::Malformed)?;
         }
         assembly.finish().ok_or(StatementError::Malformed)
     }
@@ -255,7 +316,7 @@ struct BoundedPieces;
 impl<'de> Visitor<'de> for BoundedPieces {
     type Value = Vec<Bytes>;
 
-    fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+    fn expecting(&self, formatter: &mut core::fmt::Formatter<'_>) -> core::fmt::Result {
         write!(formatter, "at most {MAX_STATEMENT_BYTES} pieces")
     }
 
@@ -358,6 +419,6 @@ impl Unstamped {
     /// Finishes the statement with a nonce from [`Self::search`].
     pub fn stamp(self, nonce: u32) -> Statement {
         let head = [&nonce.to_le_bytes(), &self.head[..]].concat();
-        Statement { pieces: std::iter::once(head.into()).chain(self.rest).collect() }
+        Statement { pieces: core::iter::once(head.into()).chain(self.rest).collect() }
     }
 }

@@ -1,11 +1,14 @@
 //! A heartbeat: at this time, these were the newest versions. It supersedes nothing.
 
-use std::ops::Deref;
-use std::sync::Arc;
+use alloc::format;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+use core::ops::Deref;
 
 use super::fields::Fields;
 use super::{
-    Head, Kind, ReleaseBody, ReleaseKey, RootBody, SecretKey, Statement, StatementError, Trust, Unstamped, require,
+    Checked, Head, Kind, ReleaseBody, ReleaseKey, RootBody, SecretKey, Statement, StatementError, Trust, Unstamped,
+    require,
 };
 use crate::{ClassId, ClassName, MAX_CLASSES, Timestamp, Version, encoding};
 
@@ -13,6 +16,10 @@ use crate::{ClassId, ClassName, MAX_CLASSES, Timestamp, Version, encoding};
 const SHARED: u32 = 2;
 const URGENT: u32 = 4;
 const OWN: u32 = 6;
+const NONCE: u32 = 8;
+
+/// Bytes that devices have asked a heartbeat to sign, so that they can tell it from a replay.
+pub type Nonce = [u8; 20];
 
 /// What a heartbeat says.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -151,14 +158,14 @@ impl HeartbeatBody {
         let (counter, time): (Version, Timestamp) = encoding::take(bytes)?;
         let newest = if format == 1 {
             let listing = |(class, version)| Listing { content: None, ..Listing::announcing(class, version) };
-            encoding::take::<Vec<_>>(bytes)?.into_iter().map(listing).collect()
+            encoding::take_sparingly::<Vec<_>>(bytes)?.into_iter().map(listing).collect()
         } else {
             let version = |back: i64| Version(counter.0.wrapping_sub(back as u64));
             let listing = |(class, back, content): Signed| Listing {
                 content: Some(content),
                 ..Listing::announcing(class, version(back))
             };
-            encoding::take::<Vec<_>>(bytes)?.into_iter().map(listing).collect()
+            encoding::take_sparingly::<Vec<_>>(bytes)?.into_iter().map(listing).collect()
         };
         Some(Self { counter, time, newest })
     }
@@ -176,22 +183,14 @@ impl Unstamped {
         key: &dyn SecretKey,
         mtu: usize,
     ) -> Result<Self, StatementError> {
-        Self::issuers_heartbeat(body, false, trust, key, mtu)
+        Self::issuers_heartbeat(body, false, None, trust, key, mtu)
     }
 
-    /// As [`Self::heartbeat`], for an issuer whose state is in a [shared](Heartbeat::is_shared) store.
-    pub fn shared_heartbeat(
-        body: &HeartbeatBody,
-        trust: &Trust,
-        key: &dyn SecretKey,
-        mtu: usize,
-    ) -> Result<Self, StatementError> {
-        Self::issuers_heartbeat(body, true, trust, key, mtu)
-    }
-
-    fn issuers_heartbeat(
+    /// As [`Self::heartbeat`], with a [nonce](Heartbeat::nonce), or for a [shared](Heartbeat::is_shared) store.
+    pub fn issuers_heartbeat(
         body: &HeartbeatBody,
         is_shared: bool,
+        nonce: Option<Nonce>,
         trust: &Trust,
         key: &dyn SecretKey,
         mtu: usize,
@@ -199,6 +198,7 @@ impl Unstamped {
         body.validate()?;
         let mut fields = Fields::default();
         fields.put(SHARED, is_shared.then_some(()));
+        fields.put(NONCE, nonce);
         let bytes = body.with_fields(fields);
         let index = (trust.root().heartbeat_key == key.public()).then_some(0);
         Self::sign(Kind::Heartbeat, &bytes, trust.signer(key, index, body.counter)?, mtu)
@@ -220,12 +220,12 @@ impl Unstamped {
 
 /// A heartbeat that the heartbeat key, or a delegate, has signed.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Heartbeat(Arc<(HeartbeatBody, Statement, bool)>);
+pub struct Heartbeat(Arc<(HeartbeatBody, Statement, bool, Option<Nonce>)>);
 
 impl Heartbeat {
-    /// `statement`'s head must have passed [`Trust::check_head`].
-    #[doc(hidden)]
-    pub fn open(statement: &Statement) -> Result<Self, StatementError> {
+    /// Reads a heartbeat, and checks that it is valid.
+    pub fn open(statement: &Checked) -> Result<Self, StatementError> {
+        statement.head().expect_kind(Kind::Heartbeat)?;
         let (format, bytes) = (statement.head().format, statement.body());
         let mut rest = &bytes[..];
         let mut body = HeartbeatBody::take(format, &mut rest).ok_or(StatementError::Malformed)?;
@@ -238,9 +238,10 @@ impl Heartbeat {
         for (place, own) in fields.take::<Vec<(u8, [u8; 8])>>(OWN)?.unwrap_or_default() {
             body.newest.get_mut(usize::from(place)).ok_or(StatementError::Malformed)?.own = Some(own);
         }
+        let nonce = fields.take(NONCE)?;
         fields.refuse_critical()?;
         body.validate()?;
-        Ok(Self(Arc::new((body, statement.clone(), is_shared))))
+        Ok(Self(Arc::new((body, Statement::clone(statement), is_shared, nonce))))
     }
 
     /// The delegated key that a heartbeat's head names. Signer 0 is the heartbeat key, and the release keys follow it.
@@ -252,6 +253,11 @@ impl Heartbeat {
     /// Whether its signer keeps the issuer's state in a store that other machines may share.
     pub fn is_shared(&self) -> bool {
         self.0.2
+    }
+
+    /// The root of the nonces that had reached its signer.
+    pub fn nonce(&self) -> Option<Nonce> {
+        self.0.3
     }
 
     /// As it was signed, to be stored or passed on.

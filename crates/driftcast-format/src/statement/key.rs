@@ -1,5 +1,7 @@
 //! Public keys, and whatever can sign for one.
 
+use alloc::string::ToString;
+
 use ed25519_dalek::ed25519::signature::{self, Keypair};
 use ed25519_dalek::{Signature, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
@@ -42,5 +44,5 @@ impl PublicKey {
 /// Signs a message, which must start with a text that sets it apart from every other kind.
 pub fn sign(key: &dyn SecretKey, message: &[u8]) -> Result<Signature, StatementError> {
     key.try_sign(message)
-        .map_err(|error| StatementError::CannotSign(std::error::Error::source(&error).unwrap_or(&error).to_string()))
+        .map_err(|error| StatementError::CannotSign(core::error::Error::source(&error).unwrap_or(&error).to_string()))
 }

@@ -1,5 +1,7 @@
 //! How the releases of one class relate: which may follow which on a device, and which decision replaced which.
 
+use alloc::vec::Vec;
+
 use serde::{Deserialize, Serialize};
 
 use super::fields::Fields;
@@ -74,7 +76,7 @@ impl<const N: usize> Place<'_, N> {
     /// The decision that the release makes, or signs again.
     pub fn id(&self) -> DecisionId {
         let version = self.restates().map_or(self.rank.decision, |(version, _)| version);
-        DecisionId { version, content: std::array::from_fn(|place| self.rank.content.0[place]) }
+        DecisionId { version, content: core::array::from_fn(|place| self.rank.content.0[place]) }
     }
 
     /// The newest urgent version that the decision was or included when it was made.

@@ -1,15 +1,19 @@
 //! The signed statements: roots, releases, heartbeats and the descriptions of fountains.
 //!
-//! A [`Statement`] is bytes that anyone could have made. Only a [`Trust`] turns one into a [`Release`] or a
-//! [`Heartbeat`].
+//! A [`Statement`] is bytes that anyone could have made. Only a [`Trust`] turns one into a [`Checked`] one, and only that
+//! can be opened as a [`Release`] or a [`Heartbeat`].
 
+#[cfg(feature = "std")]
 mod approval;
 mod audience;
 mod awareness;
 mod delivery;
+#[cfg(feature = "std")]
 mod description;
 mod envelope;
 mod fields;
+mod given_up;
+mod heard;
 mod heartbeat;
 mod key;
 mod known_urgent;
@@ -17,6 +21,7 @@ mod lineage;
 mod opa;
 mod packed;
 mod program;
+mod recent_trust;
 mod release;
 mod release_key;
 mod rollout;
@@ -24,27 +29,34 @@ mod root;
 mod trust;
 mod trust_file;
 
+use alloc::string::String;
+
+#[cfg(feature = "std")]
 pub use approval::{Approval, Unapproved};
 pub use audience::{Audience, BadAudience, Draw, GroupName, MAX_GROUPS, Share};
 pub use awareness::Subject;
 pub use delivery::{Checkpoint, Delivery, Gap, MAX_ENDING_BYTES, MAX_GAPS, MAX_SEGMENTS};
+#[cfg(feature = "std")]
 pub use description::Description;
 pub use ed25519_dalek::SigningKey;
 #[doc(hidden)]
 pub use envelope::meets;
-pub use envelope::{Assembly, Head, Kind, Signer, Statement, Unstamped};
-pub use heartbeat::{Heartbeat, HeartbeatBody, Listing};
+pub use envelope::{Assembly, Checked, Head, Kind, Signer, Statement, Unstamped};
+pub use given_up::GivenUp;
+pub use heard::{Doubt, HeardRecord, lacks_urgent};
+pub use heartbeat::{Heartbeat, HeartbeatBody, Listing, Nonce};
 pub use key::{PublicKey, SecretKey, sign};
-pub use known_urgent::{KnownUrgent, LANE_PERIOD};
+pub use known_urgent::{KnownUrgent, STRIPE_PERIOD};
 pub use lineage::{Awareness, BlindSpot, DecisionId, Lineage, Place, Rank, SignerId};
 pub use opa::{MAX_EMPTY_BUNDLE_BYTES, OpaClass};
 pub use program::{Program, UnknownProgram};
+pub use recent_trust::RecentTrust;
 pub use release::{Release, ReleaseBody, ReleaseLead};
 pub use release_key::{Approver, Holder, MAX_APPROVERS, Panel, ReleaseKey};
 pub use rollout::{Rollout, RolloutTerms, STAGED_STEP};
 pub use root::{MAX_STAMP_BITS, RootBody, RootDraft};
 pub use trust::{FleetId, Trust};
-pub use trust_file::{TrustFile, TrustFileError};
+pub use trust_file::{TrustFile, TrustFileError, TrustJson};
 
 /// Why a statement is refused, or cannot be signed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

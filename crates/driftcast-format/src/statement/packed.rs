@@ -4,6 +4,8 @@
 //! [setting](super::Delivery::setting), which a receiver copies from an earlier release. Unpacking gives the signed
 //! bytes again, or else a statement that fails its stamp.
 
+use alloc::vec::Vec;
+
 use super::envelope::{PART_OVERHEAD_BYTES, Pieces};
 use super::release::Bundle;
 use super::{Kind, Release, ReleaseBody, Statement};

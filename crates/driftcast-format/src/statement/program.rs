@@ -1,7 +1,8 @@
 //! A release of Driftcast itself, as a root names the oldest one in its fleet.
 
-use std::fmt;
-use std::str::FromStr;
+use alloc::vec::Vec;
+use core::fmt;
+use core::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 

@@ -1,16 +1,18 @@
 //! A release: one version of one class, and the payloads from which it can be rebuilt.
 
-use std::ops::Deref;
-use std::sync::Arc;
+use alloc::boxed::Box;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
+use core::ops::Deref;
 
 use super::fields::Fields;
 use super::packed::packed;
 use super::{
-    Delivery, Head, Kind, Lineage, OpaClass, Place, Rank, Rollout, RolloutTerms, STAGED_STEP, SecretKey, Statement,
-    StatementError, Trust, Unstamped, require,
+    Checked, Delivery, Head, Kind, Lineage, OpaClass, Place, Rank, Rollout, RolloutTerms, STAGED_STEP, SecretKey,
+    Statement, StatementError, Trust, Unstamped, require,
 };
 use crate::payload::PayloadSpec;
-use crate::{Blob, ClassName, MAX_BUNDLE_BYTES, Timestamp, Version, encoding};
+use crate::{ClassName, MAX_BUNDLE_BYTES, MAX_SMALL_BUNDLE_BYTES, Timestamp, Version, encoding};
 
 /// The ids of a release's fields. Both are critical.
 const REPEATS: u32 = 1;
@@ -153,13 +155,19 @@ impl ReleaseBody {
     }
 
     /// The part of `file` that should be its bundle. A list grows in place, so its file may have later bytes at its end.
-    pub fn within(&self, file: Blob) -> Blob {
+    #[cfg(feature = "std")]
+    pub fn within(&self, file: crate::Blob) -> crate::Blob {
         if self.is_list { file.slice(0..self.len) } else { file }
     }
 
-    /// Whether a file of `len_bytes` may [hold](Self::within) its bundle.
+    /// Whether a file of `len_bytes` may hold its bundle.
     pub fn fits(&self, len_bytes: u64) -> bool {
         len_bytes == self.len || (self.is_list && len_bytes > self.len)
+    }
+
+    /// Whether it travels only in the forms that a small device can undo. A list that has outgrown those keeps its mark.
+    pub fn has_small_forms(&self) -> bool {
+        self.is_small && self.secret.is_none() && self.len <= MAX_SMALL_BUNDLE_BYTES
     }
 
     /// Where it stands in its class's history.
@@ -188,6 +196,12 @@ impl ReleaseBody {
     /// Reads a statement without checking who signed it, as for one that was verified before it was stored.
     pub fn unverified(statement: &Statement) -> Result<Self, StatementError> {
         Self::from_bytes(statement.head().format, &statement.body())
+    }
+
+    pub(super) fn valid(statement: &Statement) -> Result<Self, StatementError> {
+        statement.head().expect_kind(Kind::Release)?;
+        let body = Self::unverified(statement)?;
+        body.validate().map(|()| body)
     }
 
     pub(super) fn from_bytes(format: u8, mut bytes: &[u8]) -> Result<Self, StatementError> {
@@ -257,20 +271,22 @@ impl Release {
             && (!self.is_staged() || self.general_body().may_follow(bound) || bound.place().id() == self.place().id())
     }
 
-    /// `statement`'s head must have passed [`Trust::check_head`].
-    #[doc(hidden)]
-    pub fn open(trust: &Trust, statement: &Statement) -> Result<Self, StatementError> {
-        let body = ReleaseBody::unverified(statement)?;
-        body.validate()?;
+    /// Reads a release, and checks that it is valid and that its key may sign its class.
+    pub fn open(trust: &Trust, statement: &Checked) -> Result<Self, StatementError> {
+        let body = ReleaseBody::valid(statement)?;
         let key = trust.root_at(body.version.epoch())?.release_keys.get(usize::from(statement.head().signer));
         if !key.is_some_and(|key| key.allows(&body.class)) {
             return Err(StatementError::KeyNotAllowed);
         }
+        Ok(Self::of(body, statement))
+    }
+
+    pub(super) fn of(body: ReleaseBody, statement: &Statement) -> Self {
         let packed_bytes = [false, true].map(|is_abridged| Some(packed(&body, statement, is_abridged)?.len()));
         let sign = |body, general| Arc::new(Signed { body, statement: statement.clone(), packed_bytes, general });
         let signed = sign(body, None);
         let staged = signed.body.staged_body().map(|body| sign(body, Some(signed.clone())));
-        Ok(Self { signed, staged: staged.map(|signed| Arc::new(Self { signed, staged: None })) })
+        Self { signed, staged: staged.map(|signed| Arc::new(Self { signed, staged: None })) }
     }
 
     /// The staged release that the same statement describes, if this is the general release of a rollout.

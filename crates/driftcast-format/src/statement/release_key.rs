@@ -1,6 +1,7 @@
 //! A key that a root lets sign releases: for which classes, and who holds it.
 
-use std::collections::BTreeSet;
+use alloc::string::String;
+use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +11,11 @@ use crate::ClassName;
 /// The most approvers that a panel may have.
 pub const MAX_APPROVERS: usize = 16;
 const MAX_NAME_BYTES: usize = 32;
+
+/// Whether any two items are alike. A set would do as well, and adds 5 kB to a microcontroller's code.
+pub(super) fn has_twins<T>(items: &[T], are_alike: impl Fn(&T, &T) -> bool) -> bool {
+    items.iter().enumerate().any(|(place, item)| items[..place].iter().any(|earlier| are_alike(earlier, item)))
+}
 
 /// A key that may sign releases.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,13 +107,16 @@ impl Panel {
         require(count <= MAX_APPROVERS, "a panel has at most 16 approvers")?;
         let fits = (2..=count).contains(&self.threshold.into());
         require(fits, "a panel's threshold must be from 2 to the number of its approvers")?;
-        let (names, keys): (BTreeSet<_>, BTreeSet<_>) = self.approvers.iter().map(|it| (&it.name, it.key)).unzip();
-        require(names.len().min(keys.len()) == count, "two approvers have the same name or the same key")?;
-        let is_plain = |name: &&String| {
+        let are_alike = |a: &Approver, b: &Approver| a.name == b.name || a.key == b.key;
+        require(!has_twins(&self.approvers, are_alike), "two approvers have the same name or the same key")?;
+        let is_plain = |Approver { name, .. }: &Approver| {
             (1..=MAX_NAME_BYTES).contains(&name.len())
                 && name.chars().all(|c| c.is_alphanumeric() || "._-@".contains(c))
         };
-        require(names.iter().all(is_plain), "an approver's name is 1 to 32 bytes of letters, digits and . _ - @")
+        require(
+            self.approvers.iter().all(is_plain),
+            "an approver's name is 1 to 32 bytes of letters, digits and . _ - @",
+        )
     }
 
     /// The place of the approver whose personal key this is.

@@ -3,6 +3,9 @@
 //! The statement's own bundle is the *general* one. The rollout is an optional field, so a program that does not know
 //! it stays on that bundle, and any later release that lacks the field ends the rollout.
 
+use alloc::boxed::Box;
+use alloc::vec::Vec;
+
 use serde::{Deserialize, Serialize};
 
 use super::fields::Fields;

@@ -1,12 +1,13 @@
 //! A root: the keys of one epoch, endorsed by a threshold of the old root keys and of the new.
 
-use std::collections::BTreeSet;
+use alloc::vec::Vec;
 
 use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
 
 use super::envelope::FORMAT;
 use super::fields::Fields;
+use super::release_key::has_twins;
 use super::{
     FleetId, Holder, Kind, Panel, Program, PublicKey, ReleaseKey, SecretKey, Signer, Statement, StatementError, Trust,
     Unstamped, key, require,
@@ -45,8 +46,8 @@ pub struct RootBody {
 impl RootBody {
     /// Checks the limits on keys, the threshold and the stamp.
     pub fn validate(&self) -> Result<(), StatementError> {
-        let distinct = self.root_keys.iter().collect::<BTreeSet<_>>().len();
-        require(distinct == self.root_keys.len(), "a root key is listed twice")?;
+        let distinct = self.root_keys.len();
+        require(!has_twins(&self.root_keys, PartialEq::eq), "a root key is listed twice")?;
         require(distinct.max(self.release_keys.len()) <= MAX_KEYS, "a root lists at most 16 keys of each kind")?;
         let threshold = usize::from(self.threshold);
         require((1..=distinct).contains(&threshold), "the threshold must be from 1 to the number of root keys")?;
@@ -161,7 +162,7 @@ impl RootDraft {
         let (head, body) = (statement.head(), statement.body());
         let mut tail = &body[..];
         let draft: Self =
-            encoding::take(&mut tail).filter(|_| head.kind == Kind::Root).ok_or(StatementError::Malformed)?;
+            encoding::take_sparingly(&mut tail).filter(|_| head.kind == Kind::Root).ok_or(StatementError::Malformed)?;
         draft.read_fields(head.format, tail)
     }
 

@@ -1,11 +1,14 @@
 //! The chain of roots that a device believes, and the checks that it makes with it.
 
-use std::fmt;
+use alloc::vec;
+use alloc::vec::Vec;
+use core::fmt;
 
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Head, Heartbeat, Kind, Release, ReleaseKey, RootBody, RootDraft, SecretKey, Signer, Statement, StatementError,
+    Assembly, Checked, Head, Heartbeat, Kind, Release, ReleaseKey, RootBody, RootDraft, SecretKey, Signer, Statement,
+    StatementError, require,
 };
 use crate::Version;
 
@@ -47,7 +50,7 @@ impl Trust {
             statements: vec![statement],
             listed: Vec::new(),
         };
-        trust.check_head(&trust.statements[0].head())?;
+        trust.verify_head(&trust.statements[0].head())?;
         Ok(trust)
     }
 
@@ -61,7 +64,7 @@ impl Trust {
 
     /// Adds the next root.
     pub fn extend(&mut self, statement: Statement) -> Result<(), StatementError> {
-        self.check_head(&statement.head())?;
+        self.verify_head(&statement.head())?;
         let draft = RootDraft::open(&statement)?;
         draft.check(Some(self))?;
         self.bodies.push(draft.body);
@@ -76,7 +79,7 @@ impl Trust {
 
     /// The newest root's epoch.
     pub fn epoch(&self) -> u32 {
-        self.bodies.len() as u32
+        self.root().epoch
     }
 
     /// The newest root.
@@ -106,7 +109,32 @@ impl Trust {
 
     /// The root of an epoch that the chain has reached.
     pub fn root_at(&self, epoch: u32) -> Result<&RootBody, StatementError> {
-        self.bodies.get((epoch as usize).wrapping_sub(1)).ok_or(StatementError::UnknownEpoch(epoch))
+        self.roots_from(epoch).first().ok_or(StatementError::UnknownEpoch(epoch))
+    }
+
+    /// The root of `epoch` and all later ones, or none. Only a [`RecentTrust`](super::RecentTrust) starts after epoch 1.
+    fn roots_from(&self, epoch: u32) -> &[RootBody] {
+        let place = epoch.checked_sub(self.bodies[0].epoch);
+        place.and_then(|place| self.bodies.get(place as usize..)).unwrap_or_default()
+    }
+
+    /// A chain that starts at a root which the caller vouches for.
+    pub(super) fn starting_at(fleet: FleetId, statement: Statement) -> Result<Self, StatementError> {
+        let body = RootDraft::open(&statement)?.body;
+        require(body.epoch > 0, "the root has no epoch")?;
+        Ok(Self { fleet, bodies: vec![body], statements: vec![statement], listed: Vec::new() })
+    }
+
+    /// Forgets the oldest roots, until the rest are within both limits or only the newest is left.
+    pub(super) fn shorten(&mut self, max_bytes: usize, max_names: usize) {
+        while self.statements.len() > 1
+            && (self.statements.iter().map(Statement::len_bytes).sum::<usize>() > max_bytes
+                || self.bodies.iter().flat_map(|root| &root.release_keys).map(|it| it.classes.len()).sum::<usize>()
+                    > max_names)
+        {
+            self.bodies.remove(0);
+            self.statements.remove(0);
+        }
     }
 
     /// Whether this chain is `start` or goes on from it. A root may have been stamped or sealed more than once.
@@ -130,13 +158,12 @@ impl Trust {
 
     /// Checks a release under the root of its own epoch, which may be an old one.
     pub fn verify_release(&self, statement: &Statement) -> Result<Release, StatementError> {
-        self.check_kind(statement, Kind::Release)?;
-        Release::open(self, statement)
+        Release::open(self, &self.check_kind(statement, Kind::Release)?)
     }
 
     /// Checks a heartbeat of the issuer's under the root of its own epoch, which may be an old one.
     pub fn verify_heartbeat(&self, statement: &Statement) -> Result<Heartbeat, StatementError> {
-        self.check_kind(statement, Kind::Heartbeat)?;
+        let statement = &self.check_kind(statement, Kind::Heartbeat)?;
         if statement.head().signer != 0 {
             return Err(StatementError::KeyNotAllowed);
         }
@@ -156,7 +183,7 @@ impl Trust {
 
     /// [`Self::upholds`], for whatever the release key at place `signer` in the root of `epoch` signs of `class`.
     pub fn upholds_signer(&self, epoch: u32, signer: u8, class: &str) -> bool {
-        let Some([own, later @ ..]) = self.bodies.get((epoch as usize).wrapping_sub(1)..) else { return false };
+        let [own, later @ ..] = self.roots_from(epoch) else { return false };
         let key = own.release_keys.get(usize::from(signer)).map(|listed| listed.key);
         later.iter().rev().all(|root| {
             let mut keys = root.release_keys.iter();
@@ -164,9 +191,8 @@ impl Trust {
         })
     }
 
-    fn check_kind(&self, statement: &Statement, kind: Kind) -> Result<(), StatementError> {
-        let head = statement.head();
-        if head.kind == kind { self.check_head(&head) } else { Err(StatementError::Malformed) }
+    fn check_kind(&self, statement: &Statement, kind: Kind) -> Result<Checked, StatementError> {
+        statement.head().expect_kind(kind).and_then(|()| self.check(statement.clone()))
     }
 
     /// The root that lists a head's key.
@@ -184,9 +210,17 @@ impl Trust {
         Ok(root.stamp_bits.min(earlier.unwrap_or(root).stamp_bits))
     }
 
-    /// Checks a head's stamp and signature.
-    #[doc(hidden)]
-    pub fn check_head(&self, head: &Head<'_>) -> Result<(), StatementError> {
+    /// Checks a statement's stamp and signature.
+    pub fn check(&self, statement: Statement) -> Result<Checked, StatementError> {
+        self.verify_head(&statement.head()).map(|()| Checked(statement))
+    }
+
+    /// Checks a head's stamp and signature, and gives the assembly that awaits its other pieces.
+    pub fn check_head(&self, head: &Head<'_>) -> Result<Assembly<Checked>, StatementError> {
+        self.verify_head(head).map(|()| Assembly::begin(head))
+    }
+
+    fn verify_head(&self, head: &Head<'_>) -> Result<(), StatementError> {
         let root = self.root_of(head)?;
         head.stamp(self.stamp_bits_of(head)?).ok_or(StatementError::BadStamp)?;
         let signer = usize::from(head.signer);

@@ -1,6 +1,8 @@
 //! The file that enrols a device: the fleet's roots, and the newest releases when it was written.
 
-use std::collections::BTreeSet;
+use alloc::collections::BTreeSet;
+use alloc::string::{String, ToString};
+use alloc::vec::Vec;
 
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +25,7 @@ pub struct TrustFile {
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message describes it")]
 pub enum TrustFileError {
+    #[cfg(feature = "std")]
     #[error("not a trust file: {0}")]
     Json(#[from] serde_json::Error),
     #[error("the trust file has format {0}, and this program reads only format {FORMAT}; upgrade it")]
@@ -35,18 +38,38 @@ pub enum TrustFileError {
     WrongFleet,
 }
 
+/// A trust file as it is parsed, with nothing checked. `T` is a statement in hexadecimal.
 #[derive(Serialize, Deserialize)]
-struct Json {
+#[serde(bound(deserialize = "T: Deserialize<'de>"))]
+pub struct TrustJson<T> {
     format: u32,
     fleet: String,
-    roots: Vec<String>,
+    pub(super) roots: Vec<T>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    newest: Vec<String>,
+    newest: Vec<T>,
     /// They have a key of their own, since 0.2.0 refuses the whole file if it cannot read a release in `newest`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    newest_of_lists: Vec<String>,
+    newest_of_lists: Vec<T>,
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     revocations: BTreeSet<u32>,
+}
+
+impl<T: AsRef<str>> TrustJson<T> {
+    pub(super) fn check_format(&self) -> Result<(), TrustFileError> {
+        if self.format == FORMAT { Ok(()) } else { Err(TrustFileError::UnknownFormat(self.format)) }
+    }
+
+    pub(super) fn check_fleet(&self, trust: &Trust) -> Result<(), TrustFileError> {
+        if trust.fleet().to_string() == self.fleet { Ok(()) } else { Err(TrustFileError::WrongFleet) }
+    }
+
+    pub(super) fn releases(&self) -> impl Iterator<Item = Result<Statement, StatementError>> {
+        self.newest.iter().chain(&self.newest_of_lists).map(statement)
+    }
+}
+
+pub(super) fn statement(text: &impl AsRef<str>) -> Result<Statement, StatementError> {
+    Statement::from_bytes(&hex::decode(text.as_ref()).map_err(|_| StatementError::Malformed)?)
 }
 
 impl TrustFile {
@@ -63,12 +86,14 @@ impl TrustFile {
     }
 
     /// The file's text.
+    #[cfg(feature = "std")]
     pub fn to_json(&self) -> String {
         let in_hex = |statement: &Statement| hex::encode(statement.to_bytes());
-        let releases = |are_lists: bool| {
-            self.newest.iter().filter(|it| it.is_list == are_lists).map(Release::statement).map(in_hex).collect()
+        let releases = |need_0_3: bool| -> Vec<String> {
+            let needs_0_3 = |it: &Release| it.is_list || it.patches_lines || it.secret.is_some();
+            self.newest.iter().filter(|it| needs_0_3(it) == need_0_3).map(Release::statement).map(in_hex).collect()
         };
-        let json = Json {
+        let json = TrustJson {
             format: FORMAT,
             fleet: self.trust.fleet().to_string(),
             roots: self.trust.roots().iter().map(in_hex).collect(),
@@ -80,6 +105,7 @@ impl TrustFile {
     }
 
     /// Verifies every root and release in the text.
+    #[cfg(feature = "std")]
     pub fn from_json(text: &str) -> Result<Self, TrustFileError> {
         #[derive(Deserialize)]
         struct Format {
@@ -90,19 +116,11 @@ impl TrustFile {
         if format != FORMAT {
             return Err(TrustFileError::UnknownFormat(format));
         }
-        let json: Json = serde_json::from_str(text)?;
-        let parse = |text: &String| Statement::from_bytes(&hex::decode(text).map_err(|_| StatementError::Malformed)?);
-        let roots = json.roots.iter().map(parse).collect::<Result<Vec<_>, _>>();
+        let json: TrustJson<String> = serde_json::from_str(text)?;
+        let roots = json.roots.iter().map(statement).collect::<Result<Vec<_>, _>>();
         let trust = roots.and_then(Trust::from_roots).map_err(TrustFileError::Root)?;
-        if trust.fleet().to_string() != json.fleet {
-            return Err(TrustFileError::WrongFleet);
-        }
-        let newest = json
-            .newest
-            .iter()
-            .chain(&json.newest_of_lists)
-            .map(|text| trust.verify_release(&parse(text)?))
-            .collect::<Result<_, _>>();
+        json.check_fleet(&trust)?;
+        let newest = json.releases().map(|it| trust.verify_release(&it?)).collect::<Result<_, _>>();
         let revocations = json.revocations.into_iter().filter(|epoch| (2..=trust.epoch()).contains(epoch)).collect();
         Ok(Self { newest: newest.map_err(TrustFileError::Release)?, trust, revocations })
     }
@@ -110,10 +128,11 @@ impl TrustFile {
 
 impl From<Trust> for TrustFile {
     fn from(mut trust: Trust) -> Self {
-        Self { newest: std::mem::take(&mut trust.listed), trust, revocations: BTreeSet::new() }
+        Self { newest: core::mem::take(&mut trust.listed), trust, revocations: BTreeSet::new() }
     }
 }
 
+#[cfg(feature = "std")]
 impl Trust {
     /// A trust file that lists no release.
     pub fn to_json(&self) -> String {

@@ -32,6 +32,9 @@ pub enum Draw {
         first: u32,
         /// How long to wait before asking for the payload again.
         pause_ms: u16,
+        /// Whether there is no room for any such transfer. The pause then holds for each payload that is as urgent
+        /// and as [brief](Ask::BRIEF_KB) as this one.
+        is_busy: bool,
     },
     /// The stock does not have the payload, and it is not on its way.
     Absent {
@@ -71,6 +74,8 @@ impl Ask {
     pub const MAX_RUNS: usize = 12;
     /// The most bytes of symbols in an ask. Their frames then fit one segmented datagram.
     pub const MAX_BYTES: usize = 52_000;
+    /// A transfer with no more than this left is *brief*, and need not wait for long ones to finish.
+    pub const BRIEF_KB: u32 = 128;
 }
 
 impl Run {
@@ -128,7 +133,10 @@ mod tests {
             (Draw::Able, &ABLE),
             (Draw::Offer, &[0x1c, 1, 1]),
             (Draw::Ask(ask), &[0x1c, 14, 2, 1, 2, 3, 4, 1, 0xf8, 0x0a, 50, 1, 0x80, 2, 6, 9]),
-            (Draw::Wait { tag: [1, 2, 3, 4], first: 7, pause_ms: 100 }, &[0x1c, 7, 3, 1, 2, 3, 4, 7, 100]),
+            (
+                Draw::Wait { tag: [1, 2, 3, 4], first: 7, pause_ms: 100, is_busy: true },
+                &[0x1c, 8, 3, 1, 2, 3, 4, 7, 100, 1],
+            ),
             (Draw::Absent { tag: [1, 2, 3, 4] }, &[0x1c, 5, 4, 1, 2, 3, 4]),
         ];
         for (draw, bytes) in frames {

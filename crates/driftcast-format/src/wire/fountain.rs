@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{LABEL, NODES, Part, write_nodes, write_part, write_symbols};
+use super::{Part, write_nodes, write_part, write_symbols};
+use crate::framing::{Framed, LABEL, NODES};
 use crate::payload::fountain::Minted;
 use crate::payload::{PayloadId, Span};
 use crate::statement::Description;
@@ -32,7 +33,7 @@ impl Subscription {
 
 pub(super) fn take_branch(mut body: &[u8]) -> Option<Part<'_>> {
     let kind = *body.split_off_first().filter(|kind| (NODES..LABEL).contains(kind))?;
-    let Part::Branch { tag, branch } = Part::take_branch(kind, &mut body)? else { return None };
+    let Framed::Branch { tag, branch } = Framed::take_branch(kind, &mut body)? else { return None };
     Some(Part::Fountain { tag, branch })
 }
 

@@ -38,7 +38,7 @@ pub struct Advert {
     /// It follows `rejected`, or is left out if the sender is in no stage.
     #[serde(skip)]
     pub stages: Stages,
-    /// On a wire, the classes whose shortcut the sender would hold for others. It follows `stages`, or is left out if empty.
+    /// The classes whose shortcut the sender would hold for others. It follows `stages`, or is left out if empty.
     #[serde(skip)]
     pub sought: ClassFilter,
     /// On a radio, bit `i` is set if the sender does not take the class of the page's entry `i`. It follows `sought`, or is

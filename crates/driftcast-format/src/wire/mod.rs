@@ -3,6 +3,7 @@
 pub mod draw;
 pub mod fountain;
 mod hints;
+pub mod nonces;
 pub mod slice;
 
 use serde::Serialize;
@@ -13,31 +14,17 @@ pub use self::hints::{
 };
 use crate::capsule::{self, Shard};
 use crate::encoding;
+use crate::framing::{Framed, HEAD, LABEL, NODES, PIECE, SYMBOL, SYMBOLS};
+pub use crate::framing::{LABELS, MAX_PARTS};
 use crate::payload::{Branch, NODE_BYTES, Nodes, PayloadId, Span};
-use crate::statement::Statement;
+use crate::statement::{Nonce, Statement};
 
-/// Zeros before or between parts mean nothing.
-const PADDING: u8 = 0x00;
-/// This kind of part is followed by its length. So are the next five, and any that a later format adds.
+/// The kinds of part that have a [body](Framed::Other).
 const ADVERT: u8 = 0x01;
 const REQUEST: u8 = 0x02;
-const HEAD: u8 = 0x03;
-const PIECE: u8 = 0x04;
 const PEER_STATE: u8 = 0x05;
 const SHARD: u8 = capsule::PART_KIND;
-/// This kind and the next two have the height at which the proof ends in their low five bits.
-const NODES: u8 = 0x20;
-const SYMBOL: u8 = 0x40;
-const SYMBOLS: u8 = 0x60;
-/// This has the label in its low six bits.
-const LABEL: u8 = 0x80;
-/// A link may use frames that start with this or more for itself.
-const RESERVED: u8 = 0xf0;
 
-/// How many labels there are for senders to choose from.
-pub const LABELS: u8 = 64;
-/// The most parts in one frame. A reader stops there, which bounds the hashing that a frame can cause.
-pub const MAX_PARTS: usize = 24;
 /// A wire's report leaves this much of its frame free, so that the transport can show who sent it.
 pub const SEAL_BYTES: usize = 4;
 /// The most symbols in one part.
@@ -82,6 +69,10 @@ pub enum Part<'a> {
     Chopped,
     /// What a guest and a gateway say about drawing symbols from a stock.
     Draw(draw::Draw),
+    /// What a wire's peer wants the next heartbeats to sign.
+    Nonce(Nonce),
+    /// The siblings of a [`nonces::NoncePath`].
+    NoncePath(&'a [Nonce]),
     /// Padding, or a part of a later format.
     Skipped,
 }
@@ -90,20 +81,14 @@ impl<'a> Part<'a> {
     /// Reads the part at the front of `frame`, and moves past it. `None` means that it is malformed.
     #[inline(always)]
     pub fn take(frame: &mut &'a [u8]) -> Option<Self> {
-        match *frame.split_off_first()? {
-            PADDING => {
-                // Junk may be padded to a full frame, so this goes by whole words first.
-                while let Some(rest) = frame.strip_prefix(&[PADDING; 32]) {
-                    *frame = rest;
-                }
-                frame.split_off(..frame.iter().take_while(|byte| **byte == PADDING).count()).map(|_| Self::Skipped)
-            }
-            kind @ NODES..LABEL => Self::take_branch(kind, frame),
-            kind @ LABEL.. if kind - LABEL < LABELS => Some(Self::Label(kind - LABEL)),
-            RESERVED.. => None,
-            kind => {
+        match Framed::take(frame)? {
+            Framed::Padding => Some(Self::Skipped),
+            Framed::Head(bytes) => Some(Self::Head(bytes)),
+            Framed::Piece(bytes) => Some(Self::Piece(bytes)),
+            Framed::Label(label) => Some(Self::Label(label)),
+            Framed::Branch { tag, branch } => Some(Self::Branch { tag, branch }),
+            Framed::Other { kind, mut body } => {
                 // Whatever follows the fields that this format knows is skipped too.
-                let mut body: &[u8] = encoding::take(frame)?;
                 match kind {
                     ADVERT => encoding::take(&mut body).map(|advert| {
                         let crowd = encoding::take(&mut body).unwrap_or(0);
@@ -126,34 +111,19 @@ impl<'a> Part<'a> {
                         let search = encoding::take(&mut body).unwrap_or_default();
                         Self::PeerState(PeerState { synopsis: Synopsis { search, ..synopsis }, ..state })
                     }),
-                    HEAD | fountain::DESCRIPTION => Some(Self::Head(body)),
+                    fountain::DESCRIPTION => Some(Self::Head(body)),
                     fountain::BRANCH => fountain::take_branch(body),
                     fountain::SUBSCRIPTION => encoding::take(&mut body).map(Self::Subscription),
-                    PIECE => Some(Self::Piece(body)),
                     SHARD => Shard::parse(body).map(Self::Shard),
                     slice::SLICE => slice::Slice::parse(body).map(Self::Slice),
                     slice::CHOPPED => Some(Self::Chopped),
+                    nonces::NONCE => encoding::take(&mut body).map(Self::Nonce),
+                    nonces::PATH => nonces::take_path(body),
                     draw::DRAW => Some(draw::take(body)),
                     _ => Some(Self::Skipped),
                 }
             }
         }
-    }
-
-    #[inline(always)]
-    fn take_branch(kind: u8, frame: &mut &'a [u8]) -> Option<Self> {
-        let (kind, top) = (kind & 0xe0, kind & 0x1f);
-        let (tag, first): ([u8; 2], u32) = encoding::take(frame)?;
-        let count: u8 = if kind == SYMBOL { 1 } else { encoding::take(frame)? };
-        let height: u8 = if kind == NODES { encoding::take(frame)? } else { 0 };
-        if count == 0 || height > top || first >= 1 << 24 {
-            return None;
-        }
-        let span = Span { height, first, count: count.into(), top };
-        let proof = frame.split_off(..span.proof_bytes())?;
-        // Symbols fill the rest of the frame.
-        let content = frame.split_off(..if kind == NODES { usize::from(count) * NODE_BYTES } else { frame.len() })?;
-        Some(Self::Branch { tag, branch: Branch { span, proof, has_symbols: kind != NODES, content } })
     }
 }
 
@@ -317,7 +287,7 @@ mod tests {
                 "a field of a later format",
             ),
         );
-        frame.extend([PADDING; 9]);
+        frame.extend([crate::framing::PADDING; 9]);
         let found: Vec<_> = parts(&frame).collect();
         assert!(
             matches!(&found[..], [Part::Skipped, Part::Skipped, Part::Advert(read), Part::Skipped] if *read == advert)

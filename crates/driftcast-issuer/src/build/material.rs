@@ -4,14 +4,15 @@ use std::collections::BTreeMap;
 
 use driftcast_format::memory::WHOLE_ALLOWANCE_BYTES;
 use driftcast_format::payload::{CODEC_LINEAR, Coder, Geometry, PayloadSpec};
-use driftcast_format::statement::{Checkpoint, Delivery};
+use driftcast_format::secret::Cipher;
+use driftcast_format::statement::{Checkpoint, Delivery, ReleaseBody};
 use driftcast_format::{Bytes, MAX_BUNDLE_BYTES, sha256};
 use driftcast_patch::{self as patch, log};
 use driftcast_patch::{Base, Needs};
 use rayon::prelude::*;
 
 use super::layout::{self, Layout, SMALL_CHECKPOINT_BYTES, Step, Whole};
-use super::{Added, Shelf, TAIL_MAX_BYTES, list};
+use super::{Added, Shelf, TAIL_MAX_BYTES, list, small};
 use crate::Stage;
 
 /// A checkpoint under this size is a few frames, so a listener loses little if it has to start again.
@@ -26,6 +27,10 @@ pub struct Material {
     pub layout: Layout,
     /// See [`Delivery::is_list`].
     pub is_list: bool,
+    /// Whether it is made only in the forms that a small device can undo.
+    pub is_small: bool,
+    /// It encrypts what is added. The checkpoint and the steps are kept as they travel.
+    pub cipher: Cipher,
     checkpoint: Bytes,
     /// By the position at which each starts.
     steps: BTreeMap<u64, Bytes>,
@@ -33,19 +38,38 @@ pub struct Material {
 
 impl Material {
     /// A log that starts afresh at `position`.
-    pub fn whole(bundle: &Bytes, position: u64, progress: &dyn Fn(Stage)) -> Self {
-        let (whole, checkpoint) = compress(bundle, progress);
-        Self { layout: Layout::fresh(position, whole), is_list: false, checkpoint, steps: BTreeMap::new() }
+    pub fn whole(bundle: &Bytes, position: u64, cipher: &Cipher, progress: &dyn Fn(Stage)) -> Self {
+        let (whole, checkpoint) = compress(bundle, cipher, progress);
+        Self {
+            layout: Layout::fresh(position, whole),
+            is_list: false,
+            is_small: false,
+            cipher: cipher.clone(),
+            checkpoint,
+            steps: BTreeMap::new(),
+        }
     }
 
-    /// As [`Self::whole`], for one of a list's files.
-    pub fn whole_list(file: &Bytes, position: u64) -> Self {
-        let layout = Layout::fresh(position, stored_sizes(file));
-        Self { layout, is_list: true, checkpoint: stored(file), steps: BTreeMap::new() }
+    /// As [`Self::whole`] without compressing, for one of a list's files or for small devices.
+    pub fn whole_stored(file: &Bytes, position: u64, is_list: bool, is_small: bool, cipher: &Cipher) -> Self {
+        let layout = Layout::fresh(position, stored_sizes(file, cipher));
+        Self {
+            layout,
+            is_list,
+            is_small,
+            cipher: cipher.clone(),
+            checkpoint: stored(file, cipher),
+            steps: BTreeMap::new(),
+        }
+    }
+
+    /// As [`Self::of`], to get bundles from and not to build on.
+    pub fn to_read(release: &ReleaseBody, shelf: &dyn Shelf) -> Option<Self> {
+        Self::of(release, release.len, shelf, &shelf.cipher(&release.class, release.generation())?)
     }
 
     /// What `delivery` was built from, or `None` if a payload is missing or damaged.
-    pub fn of(delivery: &Delivery, checkpoint_bundle_bytes: u64, shelf: &dyn Shelf) -> Option<Self> {
+    pub fn of(delivery: &Delivery, checkpoint_bundle_bytes: u64, shelf: &dyn Shelf, cipher: &Cipher) -> Option<Self> {
         let read = |spec: &PayloadSpec| shelf.payload(spec).filter(|bytes| spec.matches(&sha256(bytes)));
         let (mut segments, mut steps) = (Vec::new(), BTreeMap::new());
         for (offsets, spec) in delivery.stretches() {
@@ -68,7 +92,14 @@ impl Material {
             segments,
             position: delivery.position(),
         };
-        Some(Self { layout, is_list: delivery.is_list, checkpoint: read(&payload)?, steps })
+        Some(Self {
+            layout,
+            is_list: delivery.is_list,
+            is_small: false,
+            cipher: cipher.clone(),
+            checkpoint: read(&payload)?,
+            steps,
+        })
     }
 
     /// The bundle, as a new device would arrive at it.
@@ -78,7 +109,7 @@ impl Material {
 
     /// What the steps between two positions make of `bundle`.
     pub fn replay(&self, bundle: Bytes, from: u64, to: u64) -> Option<Bytes> {
-        log::replay(bundle, &self.between(from, to), MAX_BUNDLE_BYTES).ok()
+        log::replay(bundle, &self.cipher.decrypt_steps(self.between(from, to)), MAX_BUNDLE_BYTES).ok()
     }
 
     /// Whether a new device would take the same way through this release as through `earlier`, for as far as that goes.
@@ -89,41 +120,51 @@ impl Material {
 
     /// Adds `step`, which leads to `bundle`. The result has no segments if patching is not worth it.
     pub fn advance(&self, step: Bytes, bundle: &Bytes, progress: &dyn Fn(Stage)) -> Self {
-        if self.is_list {
-            return self.advance_list(step, bundle);
+        if self.is_list || self.is_small {
+            return self.advance_stored(step, bundle);
         }
         let (step_bytes, mut compressed) = (step.len() as u64, BTreeMap::new());
         let layout = self.layout.append(step_bytes, bundle.len() as u64, |position| {
             // A version that cannot be rebuilt gives a release that fails its last check.
             let version =
                 || if position > self.layout.position { Some(bundle.clone()) } else { self.version_at(position) };
-            compressed.entry(position).or_insert_with(|| compress(&version().unwrap_or_default(), progress)).0
+            compressed
+                .entry(position)
+                .or_insert_with(|| compress(&version().unwrap_or_default(), &self.cipher, progress))
+                .0
         });
         let position =
             if layout.segments.is_empty() { self.layout.position + step_bytes } else { layout.checkpoint_position };
         let checkpoint = compressed.remove(&position).map_or_else(|| self.checkpoint.clone(), |(_, bytes)| bytes);
         let mut steps = self.steps.clone();
         steps.insert(self.layout.position, step);
-        Self { layout, is_list: false, checkpoint, steps }
+        Self { layout, is_list: false, is_small: false, cipher: self.cipher.clone(), checkpoint, steps }
     }
 
-    fn advance_list(&self, step: Bytes, file: &Bytes) -> Self {
-        let only_appends = patch::list::appended(&log::patches(&step).flatten().collect::<Vec<_>>()).is_some();
-        let layout = list::append(&self.layout, step.len() as u64, only_appends, stored_sizes(file));
+    fn advance_stored(&self, step: Bytes, file: &Bytes) -> Self {
+        let plain = self.cipher.decrypt_steps(step.clone());
+        let only_appends = patch::list::appended(&log::patches(&plain).flatten().collect::<Vec<_>>()).is_some();
+        let whole = stored_sizes(file, &self.cipher);
+        let layout = match self.is_small {
+            true => small::append(&self.layout, step.len() as u64, self.is_list && !only_appends, whole),
+            false => list::append(&self.layout, step.len() as u64, only_appends, whole),
+        };
         let has_moved = layout.checkpoint_position != self.layout.checkpoint_position;
         let mut steps = self.steps.clone();
         steps.insert(self.layout.position, step);
         Self {
             layout,
-            is_list: true,
-            checkpoint: if has_moved { stored(file) } else { self.checkpoint.clone() },
+            is_list: self.is_list,
+            is_small: self.is_small,
+            cipher: self.cipher.clone(),
+            checkpoint: if has_moved { stored(file, &self.cipher) } else { self.checkpoint.clone() },
             steps,
         }
     }
 
-    /// A list's checkpoint stays apart, or each device would store it again at each release.
+    /// A list's checkpoint stays apart, or each device would store it again at each release. A small device could not solve both.
     fn opens_with_checkpoint(&self) -> bool {
-        !self.is_list && self.layout.opens_with_checkpoint()
+        !self.is_list && !self.is_small && self.layout.opens_with_checkpoint()
     }
 
     /// The last `len` bytes of the last segment's steps, if it has so many.
@@ -137,25 +178,34 @@ impl Material {
     /// The memory that a new device needs to arrive at the bundle, which is `bundle_bytes` long.
     pub fn memory_bytes(&self, bundle_bytes: u64) -> u64 {
         let steps = self.between(self.layout.checkpoint_position, self.layout.position);
-        let patches: Vec<_> = log::patches(&steps).flatten().collect();
-        Needs::of(Base::Checkpoint(&self.checkpoint, self.checkpoint.len() as u64), &patches, bundle_bytes)
-            .least_bytes()
+        let head_bytes = self.checkpoint.len().min((patch::HEAD_BYTES + self.cipher.added_bytes()) as usize);
+        let head = self.cipher.decrypt(self.checkpoint.slice(..head_bytes));
+        let checkpoint_bytes = (self.checkpoint.len() as u64).saturating_sub(self.cipher.added_bytes());
+        self.least_bytes(Base::Checkpoint(&head, checkpoint_bytes), steps, bundle_bytes)
+    }
+
+    /// The memory that a device needs to apply `steps` to `base`.
+    pub fn least_bytes(&self, base: Base<'_>, steps: Bytes, bundle_bytes: u64) -> u64 {
+        let plain = self.cipher.decrypt_steps(steps.clone());
+        let needs = Needs::of(base, &Vec::from_iter(log::patches(&plain).flatten()), bundle_bytes);
+        self.cipher.generation().map_or(needs, |_| needs.with_copies(base, steps.len() as u64)).least_bytes()
     }
 
     /// Makes `bundle` the checkpoint if the smallest device could not get there from the present one. The steps stay,
     /// for the devices that can apply them.
     pub fn within_small_memory(self, bundle: &Bytes, progress: &dyn Fn(Stage)) -> Self {
-        if self.is_list || self.memory_bytes(bundle.len() as u64) <= WHOLE_ALLOWANCE_BYTES {
+        if self.is_list || self.is_small || self.memory_bytes(bundle.len() as u64) <= WHOLE_ALLOWANCE_BYTES {
             return self;
         }
-        let (whole, checkpoint) = compress(bundle, progress);
+        let (whole, checkpoint) = compress(bundle, &self.cipher, progress);
         Self { layout: self.layout.with_checkpoint_at_tip(whole), checkpoint, ..self }
     }
 
     /// Codes each payload that `earlier` does not have already.
     pub fn code(&self, earlier: Option<&Delivery>, mtu: usize) -> (Delivery, Vec<Added>) {
         let (layout, opens_with_checkpoint) = (&self.layout, self.opens_with_checkpoint());
-        let is_linear = (TINY_CHECKPOINT_BYTES..=SMALL_CHECKPOINT_BYTES).contains(&(self.checkpoint.len() as u64));
+        let is_linear =
+            self.is_small || (TINY_CHECKPOINT_BYTES..=SMALL_CHECKPOINT_BYTES).contains(&(self.checkpoint.len() as u64));
         let stream_symbol_size = layout.stream().map(|stream| self.symbol_size(stream, earlier, mtu));
         let segment = |(place, steps): (usize, &Vec<Step>)| {
             let opening = if opens_with_checkpoint { &self.checkpoint[..] } else { &[] };
@@ -184,8 +234,10 @@ impl Material {
         let delivery = Delivery {
             opens_with_checkpoint,
             is_list: self.is_list,
+            // A program that reads a secret class applies every form, and the mark would tell of the bundle.
             patches_lines: layout
                 .steps()
+                .filter(|_| self.cipher.generation().is_none())
                 .flat_map(|step| log::patches(&self.steps[&step.start]).flatten())
                 .any(patch::is_of_lines),
             gaps: layout.gaps(),
@@ -206,12 +258,13 @@ impl Material {
     }
 
     fn version_at(&self, position: u64) -> Option<Bytes> {
-        let checkpoint = patch::decompress(&self.checkpoint, MAX_BUNDLE_BYTES as _).ok()?;
+        let checkpoint =
+            patch::decompress(&self.cipher.decrypt(self.checkpoint.clone()), MAX_BUNDLE_BYTES as _).ok()?;
         self.replay(checkpoint.into(), self.layout.checkpoint_position, position)
     }
 
-    fn between(&self, from: u64, to: u64) -> Vec<u8> {
-        self.join(self.layout.steps().filter(|step| from < step.end && step.end <= to))
+    fn between(&self, from: u64, to: u64) -> Bytes {
+        self.join(self.layout.steps().filter(|step| from < step.end && step.end <= to)).into()
     }
 
     fn join<'a>(&self, steps: impl IntoIterator<Item = &'a Step>) -> Vec<u8> {
@@ -219,16 +272,19 @@ impl Material {
     }
 }
 
-fn compress(bundle: &[u8], progress: &dyn Fn(Stage)) -> (Whole, Bytes) {
+fn compress(bundle: &[u8], cipher: &Cipher, progress: &dyn Fn(Stage)) -> (Whole, Bytes) {
     progress(Stage::Compressing);
-    let compressed = Bytes::from(patch::compress(bundle));
+    let compressed = cipher.encrypt_checkpoint(patch::compress(bundle).into());
     (Whole { bundle_bytes: bundle.len() as u64, compressed_bytes: compressed.len() as u64 }, compressed)
 }
 
-fn stored(file: &Bytes) -> Bytes {
-    patch::list::checkpoint(file.clone().into()).to_bytes().expect("the file is in memory")
+fn stored(file: &Bytes, cipher: &Cipher) -> Bytes {
+    cipher.encrypt_checkpoint(patch::list::checkpoint(file.clone().into()).to_bytes().expect("the file is in memory"))
 }
 
-fn stored_sizes(file: &Bytes) -> Whole {
-    Whole { bundle_bytes: file.len() as u64, compressed_bytes: patch::list::checkpoint(file.clone().into()).len() }
+fn stored_sizes(file: &Bytes, cipher: &Cipher) -> Whole {
+    Whole {
+        bundle_bytes: file.len() as u64,
+        compressed_bytes: patch::list::checkpoint(file.clone().into()).len() + cipher.added_bytes(),
+    }
 }

@@ -4,17 +4,19 @@ pub mod layout;
 mod list;
 mod material;
 mod rollout;
+mod small;
 pub(crate) mod stage;
 
 use std::cell::LazyCell;
 
 use driftcast_format::memory::{self, SMALLEST_LIMIT_BYTES};
 use driftcast_format::payload::PayloadSpec;
+use driftcast_format::secret::{Cipher, GenerationId, Secrets};
 use driftcast_format::statement::{Delivery, Program, Release, ReleaseBody};
-use driftcast_format::{Bytes, Timestamp, sha256};
+use driftcast_format::{Bytes, ClassName, Timestamp, sha256};
 use driftcast_patch as patch;
+use driftcast_patch::Base;
 use driftcast_patch::log::{self, FORMER_CHECKPOINTS};
-use driftcast_patch::{Base, Needs};
 
 use serde::{Deserialize, Serialize};
 
@@ -44,9 +46,19 @@ pub(crate) type Added = (PayloadSpec, [Bytes; 2]);
 /// The files of a class's recent releases. Any may be missing or damaged.
 pub(crate) trait Shelf: Sync {
     fn payload(&self, spec: &PayloadSpec) -> Option<Bytes>;
+    /// It is unchecked, and that of a secret class is encrypted.
     fn bundle(&self, sha256: &[u8; 32]) -> Option<Bytes>;
     /// Whether every file that it did not give is really lost, and not just behind a store that is out.
     fn has_answered(&self) -> bool;
+
+    fn secrets(&self) -> Secrets {
+        Secrets::default()
+    }
+
+    /// A public class's needs no key to be read.
+    fn cipher(&self, class: &ClassName, generation: Option<GenerationId>) -> Option<Cipher> {
+        generation.map_or(Some(Cipher::default()), |_| self.secrets().cipher(class, generation))
+    }
 }
 
 /// What a release is built on.
@@ -62,8 +74,11 @@ pub(crate) struct Site<'a> {
     pub now: Timestamp,
     /// Whether the bundle is one of a [list's](patch::list) files.
     pub is_list: bool,
+    /// Whether small devices must be able to take it. They could then take each of the recent releases too.
+    pub is_small: bool,
     /// The oldest that must be able to apply the step.
     pub oldest_program: Program,
+    pub cipher: &'a Cipher,
 }
 
 /// The payloads of a release, ready to be signed for.
@@ -102,8 +117,16 @@ impl Start {
             let general = patch::diff(&old, bundle);
             lines.filter(|lines| lines.len() + MARK_BYTES < general.len()).unwrap_or(general)
         };
-        let diff = || if material.is_list { patch::list::diff(&old, bundle) } else { of_file() };
-        let step = if old == bundle { Bytes::new() } else { log::encode_step(&diff()).into() };
+        let diff = || match material.is_list {
+            is_list if material.is_small => patch::small::diff(&old, bundle, is_list),
+            true => patch::list::diff(&old, bundle),
+            false => of_file(),
+        };
+        // The same bytes have another hash in a new generation, and a device follows a new hash only along a step.
+        let step = match old == bundle && delivery.secret == material.cipher.generation() {
+            true => Bytes::new(),
+            false => log::encode_step(&material.cipher.encrypt_patch(diff(), material.layout.position)).into(),
+        };
         Self { delivery, material, old, step, staged_bytes: None }
     }
 
@@ -131,9 +154,22 @@ pub(crate) fn with_staged(releases: &[Release]) -> impl Iterator<Item = &Release
 
 /// A release's bundle: the saved one, or else what its payloads give.
 pub(crate) fn bundle_of(release: &ReleaseBody, shelf: &dyn Shelf) -> Option<Bytes> {
-    let is_intact = |bundle: &Bytes| sha256(bundle) == release.sha256;
-    let rebuilt = || Material::of(release, release.len, shelf)?.rebuild().filter(is_intact);
-    shelf.bundle(&release.sha256).filter(is_intact).or_else(rebuilt)
+    let rebuilt = || Material::to_read(release, shelf)?.rebuild().filter(|bundle| is_bundle_of(release, bundle, shelf));
+    saved_bundle(release, shelf).or_else(rebuilt)
+}
+
+fn saved_bundle(release: &ReleaseBody, shelf: &dyn Shelf) -> Option<Bytes> {
+    let bundle = shelf.cipher(&release.class, release.generation())?.decrypt(shelf.bundle(&release.sha256)?);
+    is_bundle_of(release, &bundle, shelf).then_some(bundle)
+}
+
+/// The hash that a release in the class and the generation of `release` gives for `bundle`.
+pub(crate) fn hash_as_in(release: &ReleaseBody, bundle: &[u8], shelf: &dyn Shelf) -> Option<[u8; 32]> {
+    Some(shelf.cipher(&release.class, release.generation())?.hash(sha256(bundle)))
+}
+
+fn is_bundle_of(release: &ReleaseBody, bundle: &[u8], shelf: &dyn Shelf) -> bool {
+    hash_as_in(release, bundle, shelf) == Some(release.sha256)
 }
 
 /// The [bundle of](bundle_of) each of `releases`, which come oldest first. A bucket saves no bundles, so one that is not saved
@@ -143,11 +179,11 @@ pub(crate) fn bundles_of<'a>(
     newest: &ReleaseBody,
     shelf: &dyn Shelf,
 ) -> impl Iterator<Item = Option<Bytes>> {
-    let (material, mut last) = (LazyCell::new(|| Material::of(newest, newest.len, shelf)), None::<(Bytes, u64)>);
+    let (material, mut last) = (LazyCell::new(|| Material::to_read(newest, shelf)), None::<(Bytes, u64)>);
     releases.map(move |release| {
         let patched = |(old, tip)| material.as_ref()?.replay(old, tip, release.tip());
-        let patched = || last.take().and_then(patched).filter(|bundle| sha256(bundle) == release.sha256);
-        let bundle = shelf.bundle(&release.sha256).or_else(patched).or_else(|| bundle_of(release, shelf));
+        let patched = || last.take().and_then(patched).filter(|bundle| is_bundle_of(release, bundle, shelf));
+        let bundle = saved_bundle(release, shelf).or_else(patched).or_else(|| bundle_of(release, shelf));
         last = bundle.clone().map(|bundle| (bundle, release.tip()));
         bundle
     })
@@ -170,8 +206,10 @@ impl<'a> Site<'a> {
         let material = match &start {
             Some(start) if start.step.is_empty() => start.material.clone(),
             Some(start) => start.material.advance(start.step.clone(), bundle, progress),
-            None if self.is_list => Material::whole_list(bundle, self.restart_position),
-            None => Material::whole(bundle, self.restart_position, progress),
+            None if self.is_list || self.is_small => {
+                Material::whole_stored(bundle, self.restart_position, self.is_list, self.is_small, self.cipher)
+            }
+            None => Material::whole(bundle, self.restart_position, self.cipher, progress),
         };
         let material = material.within_small_memory(bundle, progress);
         let earlier = start.as_ref().map(|start| &start.delivery);
@@ -180,9 +218,9 @@ impl<'a> Site<'a> {
         let arrives = || {
             let patches = |start: &Start| {
                 // The differ has applied such a patch already, which takes as long as compressing the bundle twice.
-                log::patches(&start.step).flatten().any(patch::is_wrapped)
-                    || log::replay(start.old.clone(), &start.step, bundle.len() as u64)
-                        .is_ok_and(|patched| patched == bundle)
+                let step = self.cipher.decrypt_steps(start.step.clone());
+                log::patches(&step).flatten().any(patch::is_wrapped)
+                    || log::replay(start.old.clone(), &step, bundle.len() as u64).is_ok_and(|patched| patched == bundle)
             };
             start.is_none_or(patches)
                 && (start.is_some_and(|start| material.extends(&start.material))
@@ -200,8 +238,7 @@ impl<'a> Site<'a> {
         }
         let limit = |job_bytes| memory::limit_for(job_bytes).max(SMALLEST_LIMIT_BYTES).next_multiple_of(1_000_000);
         let patching = |start: &Start| {
-            let patches: Vec<_> = log::patches(&start.step).flatten().collect();
-            limit(Needs::of(Base::Version(start.old.len() as u64), &patches, bundle.len() as u64).least_bytes())
+            limit(material.least_bytes(Base::Version(start.old.len() as u64), start.step.clone(), bundle.len() as u64))
         };
         let memory =
             Memory { whole_bytes: limit(material.memory_bytes(bundle.len() as u64)), patch_bytes: start.map(patching) };
@@ -210,9 +247,9 @@ impl<'a> Site<'a> {
 
     /// The previous release, unless starting from an earlier one costs the fleet much less.
     fn choose_general_start(&self, bundle: &Bytes) -> Option<Start> {
-        let (previous, hash) = (self.recent.first()?, sha256(bundle));
-        if self.is_list || previous.is_list {
-            // A list never goes back, and shares no log with a file.
+        let (previous, hash) = (self.recent.first()?, self.cipher.hash(sha256(bundle)));
+        if self.is_list || previous.is_list || self.is_small {
+            // A list never goes back, and shares no log with a file. A small device keeps no earlier version.
             return self.start(previous, bundle).filter(|_| self.is_list == previous.is_list);
         }
         let missed = |earlier: &Delivery| lacked_bytes(earlier, previous);
@@ -234,7 +271,14 @@ impl<'a> Site<'a> {
         let nearest = earlier.iter().min_by_key(distance).filter(|near| 2 * distance(near) < distance(&previous));
         let before = earlier.first().filter(|_| step_bytes > previous.checkpoint.payload.len / 8);
         let is_dear = |other: &&Release| step_bytes > 0 && step_bytes + missed(other) > CHEAP_BYTES;
-        let other = same.or(nearest).or(before).filter(is_dear).and_then(|other| self.start(other, bundle));
+        // An evicted device has the versions of earlier generations, and must not learn which of them is the nearest.
+        let is_of_generation = |other: &&Release| other.secret == self.cipher.generation();
+        let other = same
+            .or(nearest)
+            .or(before)
+            .filter(is_dear)
+            .filter(is_of_generation)
+            .and_then(|other| self.start(other, bundle));
         // If half of the fleet has missed the versions in between, the forward step must cost twice as much.
         let saves = |other: &Start| 2 * other.step.len() as u64 <= step_bytes + missed(&other.delivery) / 2;
         let is_patch = |other: &Start| 2 * other.step.len() as u64 <= other.delivery.checkpoint.payload.len;
@@ -254,10 +298,15 @@ impl<'a> Site<'a> {
         }
         // No release says how long its checkpoint's version is, but those that share it were made from that version.
         let sharing = with_staged(self.recent).filter(|other| other.checkpoint == release.checkpoint);
-        let mut material = Material::of(release, sharing.map(|other| other.len).max()?, self.shelf)?;
+        let mut material = Material::of(release, sharing.map(|other| other.len).max()?, self.shelf, self.cipher)?;
+        material.is_small = self.is_small;
         let used = with_staged(self.recent).map(|other| other.position());
         material.layout.position = used.chain(self.leaves_gap.then_some(self.restart_position)).max()?;
-        let old = if release.sha256 == sha256(bundle) { bundle.clone() } else { bundle_of(release, self.shelf)? };
+        let old = if release.sha256 == self.cipher.hash(sha256(bundle)) {
+            bundle.clone()
+        } else {
+            bundle_of(release, self.shelf)?
+        };
         Some(Start::new(release.delivery.clone(), material, old, bundle, self.oldest_program))
     }
 

@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 
 use driftcast_format::parcel::Parcel;
 use driftcast_format::relay::{Config, Event, Knowledge, Relay};
-use driftcast_format::statement::StatementError;
+use driftcast_format::statement::{Nonce, StatementError};
 use driftcast_format::{ClassName, Now, Timestamp, Uptime};
 use driftcast_store::locked;
 
@@ -25,7 +25,7 @@ use crate::replica::roll::Standby;
 use crate::replica::roll_call::Caller;
 use crate::replica::state::State;
 use crate::replica::{arrivals, hearing, signing, turn};
-use crate::{IssuerError, Result};
+use crate::{IssuerError, Result, secrets};
 
 /// How often a running issuer signs a heartbeat.
 pub const HEARTBEAT_PERIOD_US: u64 = 60_000_000;
@@ -84,6 +84,8 @@ pub struct Feed {
     is_heartbeat_refused: AtomicBool,
     is_key_unusable: AtomicBool,
     is_listening: AtomicBool,
+    /// Whether the node has a release of the key class.
+    has_keys: AtomicBool,
     /// 0 until the node is first heard.
     heard_epoch: AtomicU32,
     payload_losses: AtomicU64,
@@ -107,6 +109,7 @@ impl Feed {
             is_heartbeat_refused: false.into(),
             is_key_unusable: false.into(),
             is_listening: false.into(),
+            has_keys: false.into(),
             heard_epoch: 0.into(),
             payload_losses: 0.into(),
             editions: fountain::Editions::default(),
@@ -213,6 +216,11 @@ impl Feed {
     /// A heartbeat, the issuer's or a delegate's, if one is due, or else the description of a fountain. Their stamps take a
     /// while, so a real driver calls this on a thread of its own.
     pub fn heartbeat(&self, now: Now) -> Result<Option<Parcel>> {
+        self.answering_heartbeat(now, || None)
+    }
+
+    /// As [`Self::heartbeat`]. If one is due, it signs the `nonce` that devices have sent to the node.
+    pub fn answering_heartbeat(&self, now: Now, nonce: impl FnOnce() -> Option<Nonce>) -> Result<Option<Parcel>> {
         if !self.take_turn(now) {
             return self.editions.sign(&self.issuer.0);
         }
@@ -227,8 +235,12 @@ impl Feed {
         *yields_since = None;
         drop(yields_since);
         let time = Timestamp::from_unix_ms(now.wall_ms);
+        if self.has_keys.load(Ordering::Relaxed) {
+            // If it fails, the status shows the conflict.
+            let _ = secrets::join_rival_keys(&self.issuer.0, time);
+        }
         let caller = &mut locked(&self.caller);
-        let heartbeat = match signing::heartbeat(&self.issuer.0, caller, time) {
+        let heartbeat = match signing::answering_heartbeat(&self.issuer.0, caller, time, nonce()) {
             Err(no_key @ IssuerError::NoKey { .. }) => {
                 delegate::heartbeats(&self.issuer.0, caller, time).and_then(|made| made.ok_or(no_key))
             }
@@ -252,6 +264,7 @@ impl Feed {
             *locked(&self.heartbeat_at) = Uptime::default();
         }
         self.editions.hear(&heard.0);
+        self.has_keys.store(heard.0.releases.iter().any(|release| release.is_keys()), Ordering::Relaxed);
         if self.payload_losses.swap(heard.0.payload_losses, Ordering::Relaxed) != heard.0.payload_losses {
             // The node has dropped a payload, and may have no neighbour to fetch it from.
             self.start_over();

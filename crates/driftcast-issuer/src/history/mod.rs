@@ -11,12 +11,12 @@ mod blind_spots;
 mod bypassed;
 mod compaction;
 mod graph;
-mod lanes;
 mod mark;
 #[cfg(test)]
 mod model_check;
 mod staged;
 mod start;
+mod stripes;
 #[cfg(test)]
 mod tests;
 mod undoing;
@@ -30,10 +30,10 @@ use serde::{Deserialize, Serialize};
 
 pub use self::blind_spots::Sight;
 use self::graph::Graph;
-pub use self::lanes::{Lane, Lanes, MachineId};
 pub use self::mark::{Digest, Fingerprint, Mark, Source};
 pub use self::staged::Staged;
 pub use self::start::Arrivals;
+pub use self::stripes::{MachineId, Stripe, Stripes};
 pub use self::undoing::Undone;
 
 /// Each takes about five bytes of a release, which may be a revocation.

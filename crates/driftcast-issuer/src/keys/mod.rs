@@ -157,14 +157,14 @@ struct KeyFile {
     #[serde(with = "hex")]
     public: [u8; 32],
     #[serde(flatten)]
-    place: Place,
+    place: Source,
     #[serde(skip_serializing_if = "Option::is_none")]
     fleet: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
-enum Place {
+enum Source {
     Secret(#[serde(with = "hex")] [u8; 32]),
     Uri(String),
 }
@@ -180,8 +180,8 @@ pub fn write(disk: &dyn Disk, path: &Path, key: &Key) -> Result<()> {
         return Err(std::io::ErrorKind::AlreadyExists.into()).at(path);
     }
     let place = match &key.secret {
-        Secret::Plain(secret) => Place::Secret(secret.to_bytes()),
-        Secret::Token(uri) => Place::Uri(uri.to_string()),
+        Secret::Plain(secret) => Source::Secret(secret.to_bytes()),
+        Secret::Token(uri) => Source::Uri(uri.to_string()),
         Secret::Encrypted(secret) => {
             return disk.replace(path, secret.to_pem(&key.public, key.fleet).into(), Access::Private).at(path);
         }
@@ -210,8 +210,8 @@ pub fn read(disk: &dyn Disk, path: &Path) -> Result<Key> {
     }
     let file: KeyFile = files::read_json(disk, path, EXPECTED)?;
     let key = match file.place {
-        Place::Secret(secret) => Some(SigningKey::from_bytes(&secret).into()),
-        Place::Uri(uri) => {
+        Source::Secret(secret) => Some(SigningKey::from_bytes(&secret).into()),
+        Source::Uri(uri) => {
             let (public, uri) = (VerifyingKey::from_bytes(&file.public).ok(), Uri::parse_stored(&uri).ok());
             public.zip(uri).map(|(public, uri)| Key { public, secret: Secret::Token(uri), fleet: None })
         }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use driftcast_format::{Bytes, sha256};
+use driftcast_format::Bytes;
 use driftcast_patch::list::{self, Editor, Files, Id, ListFile};
 use driftcast_store::locked;
 
@@ -13,6 +13,7 @@ use super::coverage::{Coverage, Known};
 use super::signer::Hash;
 use super::standing::{self, Part, Standing};
 use super::{Clock, Doubt, List, ListRefusal, Pace};
+use crate::history::Stripe;
 use crate::publish::list::ListPart;
 use crate::replica::ledger::Ledger;
 use crate::replica::machine::Machine;
@@ -21,7 +22,9 @@ use crate::replica::state::State;
 use crate::{Content, Decision, IssuerError, Note, Publication, Result, build, publish};
 
 /// Without the bucket, so many additions that are not urgent go in the urgent part. They take a beam about two minutes.
-pub(super) const MOST_CARRIED: usize = 2_000;
+const MOST_CARRIED: usize = 2_000;
+/// A base that is still to come gets a mark so far ahead that no unknown one has it, whatever the clocks have read.
+const LEAP_S: u64 = 1 << 32;
 /// A release's line of the log names so many services. The list's own log has them all.
 const MOST_NAMED: usize = 6;
 
@@ -50,7 +53,7 @@ impl Work {
     }
 
     /// The additions that only a base would otherwise bring.
-    pub fn unhurried(&self) -> impl Iterator<Item = &Arc<Batch>> {
+    fn unhurried(&self) -> impl Iterator<Item = &Arc<Batch>> {
         self.additions.later.iter().filter(|batch| batch.head.order.pace != Pace::Urgent)
     }
 
@@ -91,16 +94,15 @@ pub(super) fn ids_in(file: Bytes, is_base: bool) -> BTreeSet<Id> {
     Editor::open(files).iter().flat_map(Editor::ids).collect()
 }
 
-/// Whether the base is as new as the urgent part needs.
-fn is_complete(Files { base, urgent }: &Files) -> bool {
-    let [base, urgent] = [base, urgent].map(|file| ListFile::open(file.clone().into()).ok());
-    base.zip(urgent).is_none_or(|(base, urgent)| urgent.completes(&base))
+/// 0 if the base cannot be read.
+fn mark_of(base: Option<&Bytes>) -> u64 {
+    base.and_then(|base| ListFile::open(base.clone().into()).ok()).map_or(0, |base| base.mark())
 }
 
 impl Attempt<'_> {
     pub fn sign_urgent_part(&mut self) -> Result<Then> {
         let (Self { list, work, .. }, part) = (&*self, &self.standing.urgent);
-        if self.is_idle(part) {
+        if self.is_idle(part) && !list.is_displaced(&self.standing) {
             return Ok(Then::Done);
         }
         let (mut added, mut removed) = (list.those_that_are(true, work.additions.later.iter()), self.removed());
@@ -124,9 +126,23 @@ impl Attempt<'_> {
         )
     }
 
-    /// A base that is signed without the bucket would lack the other machines' additions, and no device could tell. A
-    /// device does notice that of an urgent release, so the additions go there.
-    pub fn carry_additions(&mut self) -> Result<Then> {
+    /// The routine round of a machine without the bucket. A base of its own may lack another machine's additions, and a
+    /// device that has had those then calls no id clear. So a few additions go in the urgent part, which needs no base.
+    pub fn sign_additions_apart(&mut self, free_urgent_part: impl FnOnce()) -> Result<Then> {
+        let has_parted = self.standing.base.own.is_some_and(|(_, own)| !Stripe::Shared.has(own.decision()));
+        let are_few = self.work.unhurried().map(|batch| batch.count).sum::<usize>() <= MOST_CARRIED;
+        if self.doubt == Some(Doubt::Restored) || (are_few && !has_parted) {
+            return self.carry_additions();
+        }
+        match self.sign_base(free_urgent_part) {
+            Err(refusal @ IssuerError::List(_, ListRefusal::Unmendable(_))) => {
+                self.carry_additions().and_then(|then| if are_few { Ok(then) } else { Err(refusal) })
+            }
+            signed => signed,
+        }
+    }
+
+    fn carry_additions(&mut self) -> Result<Then> {
         let mut room = MOST_CARRIED;
         let mut waiting = Vec::from_iter(self.work.unhurried());
         waiting.sort_by_key(|batch| batch.head.stamp);
@@ -150,7 +166,7 @@ impl Attempt<'_> {
 
     /// `free_urgent_part` is called once that needs nothing more.
     pub fn sign_base(&mut self, free_urgent_part: impl FnOnce()) -> Result<Then> {
-        let (Self { list, work, doubt, .. }, Standing { base, urgent, .. }) = (&*self, &self.standing);
+        let (Self { list, work, doubt, .. }, Standing { ledger, base, urgent, .. }) = (&*self, &self.standing);
         // After a restore, a base would replace one that devices may have with more in it.
         if self.is_idle(base) || *doubt == Some(Doubt::Restored) {
             return Ok(Then::Done);
@@ -162,9 +178,14 @@ impl Attempt<'_> {
             return Err(ListRefusal::Unmendable(doubt).of(&list.name));
         }
         let new_base = || list::create(list.ids(), self.now_s).base;
-        let mut editor = opened.unwrap_or_else(|files| self.mended(files, new_base, self.now_s));
+        let mut editor = opened.unwrap_or_else(|files| {
+            let needs = self.time_s(mark_of(files[0].as_ref()));
+            self.mended(files, new_base, needs)
+        });
         self.join_rivals(&mut editor)?;
-        if let Some(doubt) = doubt.filter(|_| self.may_lack_changes() && !is_complete(editor.files())) {
+        // It would also pass for the other sides of a conflict.
+        let claims_more = !editor.is_complete() || standing::logged_heads(ledger, base.class).len() > 1;
+        if let Some(doubt) = doubt.filter(|_| claims_more && self.may_lack_changes()) {
             return Err(ListRefusal::Unmendable(doubt).of(&list.name));
         }
         let mut removed = self.removed();
@@ -183,29 +204,40 @@ impl Attempt<'_> {
             removed.extend(ids_in(editor.files().urgent.clone(), false).into_iter().filter(|id| !list.has(id)));
         }
         let has_bulk = work.unhurried().any(|batch| batch.head.order.pace == Pace::Bulk);
-        editor.routine(&added, &removed, self.now_s);
+        editor.set_small(self.machine.consent.small == Some(true));
+        match self.machine.stores.is_cut_off {
+            true => editor.routine_apart(&added),
+            false => editor.routine(&added, &removed, self.time_s(editor.mark())),
+        };
 
         let (files, is_unsettled) = (editor.files().clone(), base.is_unsettled && doubt.is_none());
-        let (hashes, old) = ([sha256(&files.base), sha256(&files.urgent)], [base.sha256(), urgent.sha256()]);
+        let (mut hashes, old) =
+            ([self.hash(base, &files.base), self.hash(urgent, &files.urgent)], [base.sha256(), urgent.sha256()]);
         let needs_check = (base.needs_check() && !is_checked) || self.may_lack_changes();
         let coverage = Some(Coverage { needs_check, ..self.coverage(base, self.may_yet_be_listed(&removed)) });
         // The base's coverage says that both files are done, so the urgent one goes first. A new list has no devices
         // to mislead, and exists from its base on.
         let is_first = base.own.is_none();
         if Some(hashes[1]) != old[1] && !is_first {
-            self.publish(Kind::Upkeep, files.urgent.clone(), self.urgent_coverage())?;
+            hashes[1] = self.publish(Kind::Upkeep, files.urgent.clone(), self.urgent_coverage())?;
         }
         free_urgent_part();
         if Some(hashes[0]) != old[0] || is_unsettled {
-            self.publish(Kind::Base, files.base, coverage.clone())?;
+            hashes[0] = self.publish(Kind::Base, files.base, coverage.clone())?;
         } else {
             self.cover(&self.standing.base, coverage.as_ref(), &hashes[1])?;
         }
         if Some(hashes[1]) != old[1] && is_first {
-            self.publish(Kind::Additions, files.urgent, coverage)?;
+            hashes[1] = self.publish(Kind::Additions, files.urgent, coverage)?;
         }
         *locked(&self.list.signing.editor) = Some((hashes, editor));
         Ok(if has_bulk { Then::DemandBase } else { Then::Done })
+    }
+
+    /// The time as the list's marks count it, if its base has this `mark`. They stay ahead of the clock once they have leapt.
+    fn time_s(&self, mark: u64) -> u64 {
+        let since_s = self.now_s.saturating_sub(self.standing.base.issued().unix_ms() as u64 / 1000);
+        if mark > self.now_s { mark.saturating_add(since_s) } else { self.now_s }
     }
 
     /// Whether there is nothing to sign for `part`. While there is a doubt, only an addition is worth a release.
@@ -235,9 +267,14 @@ impl Attempt<'_> {
             Err(files) => self.mended(files, || list::create([], 0).base, self.now_s + 1),
         };
         let may_displace = self.doubt == Some(Doubt::Restored) && self.standing.may_displace_additions(self.machine);
-        if may_displace && is_complete(editor.files()) {
+        if may_displace && editor.is_complete() {
             let Files { base, urgent } = editor.files().clone();
             editor = self.stand_in(Some(base), ids_in(urgent, false), false);
+        }
+        let theirs = self.list.overheard_ids(&self.standing);
+        if !theirs.is_empty() {
+            let own = ids_in(editor.files().urgent.clone(), false);
+            editor.urgent(&Vec::from_iter(theirs.difference(&own).cloned()), &[]);
         }
         self.join_rivals(&mut editor).map(|()| editor)
     }
@@ -252,8 +289,8 @@ impl Attempt<'_> {
             && !self.may_lack_changes()
             && carried.clone().map(|batch| batch.count).sum::<usize>() <= 2 * MOST_CARRIED;
         kept.extend(self.list.those_that_are(true, carried.filter(|_| is_whole)));
-        let present = base.clone().filter(|_| is_whole).and_then(|base| ListFile::open(base.into()).ok());
-        let needs = present.map_or(self.now_s + 1, |base| base.mark());
+        let mark = mark_of(base.as_ref());
+        let needs = if is_whole && mark > 0 { mark } else { self.time_s(mark).saturating_add(LEAP_S) };
         let mut editor = self.mended([base, None], || list::create([], 0).base, needs);
         editor.urgent(&Vec::from_iter(kept), &[]);
         editor
@@ -285,7 +322,7 @@ impl Attempt<'_> {
                 Some(file) => theirs.extend(ids_in(file, false)),
                 None => {
                     *editor =
-                        self.stand_in(Some(own.base.clone()), ids_in(own.urgent.clone(), false), is_complete(&own))
+                        self.stand_in(Some(own.base.clone()), ids_in(own.urgent.clone(), false), editor.is_complete())
                 }
             }
         }
@@ -299,11 +336,12 @@ impl Attempt<'_> {
 
     fn finish_urgent_part(&mut self, kind: Kind, editor: Editor, coverage: Option<Coverage>) -> Result<Then> {
         let (part, file) = (&self.standing.urgent, editor.files().urgent.clone());
-        let hash = sha256(&file);
-        if Some(hash) == part.sha256() && !(part.is_unsettled && self.doubt.is_none()) {
+        let hash = self.hash(part, &file);
+        let is_owed = (part.is_unsettled && self.doubt.is_none()) || self.list.is_displaced(&self.standing);
+        if Some(hash) == part.sha256() && !is_owed {
             return self.cover(part, coverage.as_ref(), &hash).map(|()| Then::Done);
         }
-        self.publish(kind, file, coverage)?;
+        let hash = self.publish(kind, file, coverage)?;
         let mut cached = locked(&self.list.signing.editor);
         let has_same_base = |(_, old): &&mut (_, Editor)| old.files().base.as_ptr() == editor.files().base.as_ptr();
         if let Some((hashes, old)) = cached.as_mut().filter(has_same_base) {
@@ -342,7 +380,14 @@ impl Attempt<'_> {
         Known { resumes: *resumes, tallies: locked(&self.list.book).without_losses(self.tallies.clone(), tallies) }
     }
 
-    fn publish(&mut self, kind: Kind, file: Bytes, coverage: Option<Coverage>) -> Result<()> {
+    /// The hash that the part's own release has if it is of `file`. That of a secret list changes with each eviction.
+    fn hash(&self, part: &Part<'_>, file: &[u8]) -> Hash {
+        let shelf = Shelf::of_newest(&self.machine.stores, part.class, None);
+        part.own.and_then(|(_, own)| build::hash_as_in(own, file, &shelf)).unwrap_or_default()
+    }
+
+    /// Returns the hash that the release has.
+    fn publish(&mut self, kind: Kind, file: Bytes, coverage: Option<Coverage>) -> Result<Hash> {
         let Standing { ledger, base, urgent, .. } = &self.standing;
         let part = if kind == Kind::Base { base } else { urgent };
         let may_clear = matches!(kind, Kind::UrgentChanges | Kind::Upkeep);
@@ -354,8 +399,10 @@ impl Attempt<'_> {
         let log_note = self.work.note().filter(|_| !matches!(kind, Kind::Notice | Kind::Upkeep));
         let machine = &Machine { log_note, ..self.machine.clone() };
         let (start, now) = (publish::list::start(machine, part.class), (self.clock)());
-        self.made.push(publish::decide(machine, &start, &Decision { content, urgent, now }, &|_| ())?);
-        Ok(())
+        let publication = publish::decide(machine, &start, &Decision { content, urgent, now }, &|_| ())?;
+        let hash = publication.release.sha256;
+        self.made.push(publication);
+        Ok(hash)
     }
 
     /// Notes that a part needs no change for the work.

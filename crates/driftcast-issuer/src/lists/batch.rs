@@ -50,7 +50,12 @@ pub(crate) type Stamp = u64;
 
 /// A state of a list, as somebody saw it. A removal takes back only the additions that this includes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Seen(pub(crate) BTreeMap<Stream, Stamp>);
+pub struct Seen {
+    /// The last stamp of each of the latest streams, and how many batches that stands for.
+    pub(crate) named: BTreeMap<Stream, (Stamp, u64)>,
+    /// The same for all other streams together, since each CI job that joins a bucket leaves one behind.
+    pub(crate) others: (Stamp, u64),
+}
 
 impl Seen {
     /// As text that fits in an HTTP header and a command line.
@@ -67,12 +72,7 @@ impl Seen {
     }
 
     pub(crate) fn includes(&self, stream: Stream, stamp: Stamp) -> bool {
-        self.0.get(&stream).is_some_and(|last| stamp <= *last)
-    }
-
-    /// Whether it includes all that `other` does.
-    pub fn covers(&self, other: &Self) -> bool {
-        other.0.iter().all(|(stream, stamp)| self.includes(*stream, *stamp))
+        stamp <= self.named.get(&stream).unwrap_or(&self.others).0
     }
 }
 
@@ -95,7 +95,19 @@ pub struct Order {
 pub(crate) struct Head {
     pub stream: Stream,
     pub stamp: Stamp,
+    /// How far the stamp is ahead of the clock that it was made by.
+    pub lead_us: u64,
     pub order: Order,
+    /// For a removal, the [names](Batch::name) of the additions that it takes back, in order. Its state would not do, since
+    /// a machine that comes back from a snapshot can give a new addition a stamp which that includes.
+    pub takes: Vec<u64>,
+}
+
+impl Head {
+    /// When it was recorded, by its machine's clock.
+    pub fn recorded_us(&self) -> u64 {
+        self.stamp.saturating_sub(self.lead_us)
+    }
 }
 
 #[derive(Debug)]
@@ -158,6 +170,11 @@ impl Batch {
         is_text.then(|| Self { head, check, count, frame: bytes.slice(..end), ids_at: end - ids.len() })
     }
 
+    /// Tells it from the other batches that have one of its ids.
+    pub fn name(&self) -> u64 {
+        self.check as u64
+    }
+
     pub fn is_addition(&self) -> bool {
         self.head.order.removes.is_none()
     }
@@ -198,7 +215,7 @@ mod tests {
     fn batch(list: &ClassName, stamp: Stamp, ids: &[&str]) -> Batch {
         let order = Order { service: "fuel".into(), pace: Pace::Urgent, removes: None };
         let ids = Vec::from_iter(ids.iter().map(|id| id.parse().unwrap()));
-        let head = Head { stream: Stream { machine: [1; 6], slot: 0 }, stamp, order };
+        let head = Head { stream: Stream { machine: [1; 6], slot: 0 }, stamp, lead_us: 0, order, takes: Vec::new() };
         Batch::of(list, head, ids.iter().collect()).remove(0)
     }
 
@@ -227,7 +244,7 @@ mod tests {
     #[test]
     fn a_tag_fits_only_its_own_list() {
         let [cards, badges] = ["cards", "badges"].map(|name| name.parse().unwrap());
-        let seen = Seen([(Stream { machine: [7; 6], slot: 2 }, 1 << 50)].into());
+        let seen = Seen { named: [(Stream { machine: [7; 6], slot: 2 }, (1 << 50, 9))].into(), others: (5, 1) };
         let tag = seen.to_tag(&cards);
         assert_eq!([&cards, &badges].map(|list| Seen::from_tag(list, &tag)), [Some(seen), None]);
         assert_eq!(Seen::from_tag(&cards, &tag[..tag.len() - 1]), None);

@@ -1,11 +1,15 @@
 //! All the batches that a process knows of one list. It is a set, so any two books merge without a conflict.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use super::batch::{Batch, Seen, Stamp, Stream};
+
+/// A state names so many streams, which keeps its tag under 300 characters.
+const MOST_NAMED: usize = 8;
 
 /// Stands for exactly the batches that a book had of each stream. A last stamp alone would not do, since a machine that
 /// is cloned or restored can write two branches of one stream.
@@ -29,7 +33,11 @@ impl Tallies {
     }
 
     pub fn seen(&self) -> Seen {
-        Seen(self.0.iter().map(|(stream, tally)| (*stream, tally.last)).collect())
+        let mut streams = Vec::from_iter(self.0.iter().map(|(stream, tally)| (*stream, (tally.last, tally.count))));
+        streams.sort_by_key(|(_, (last, _))| Reverse(*last));
+        let others = streams.split_off(streams.len().min(MOST_NAMED));
+        let others = others.into_iter().fold((0, 0), |sum, (_, (last, count))| (last.max(sum.0), sum.1 + count));
+        Seen { named: streams.into_iter().collect(), others }
     }
 }
 
@@ -102,6 +110,18 @@ impl Book {
             }
         }
         beyond
+    }
+
+    /// Whether it has just the batches that `seen` stands for, besides later ones.
+    pub fn agrees_with(&self, seen: &Seen) -> bool {
+        let others = self.streams.iter().filter(|(stream, _)| !seen.named.contains_key(stream));
+        let others_count: u64 = others.map(|(_, line)| line.up_to(seen.others.0).count).sum();
+        others_count == seen.others.1
+            && seen.named.iter().all(|(stream, (last, count))| {
+                self.streams
+                    .get(stream)
+                    .is_some_and(|line| line.whole.last >= *last && line.up_to(*last).count == *count)
+            })
     }
 
     /// Whether the book that gave `tallies` had a batch that this one lacks.

@@ -2,25 +2,28 @@
 //!
 //! It only ever adds. A forgotten removal must be made again, and a thief who signs during a restore can clear nothing.
 
-use driftcast_format::parcel::Parcel;
 use driftcast_format::payload::PayloadSpec;
+use driftcast_format::secret::Secrets;
 use driftcast_format::{Bytes, Timestamp, sha256};
 
 use super::attempt::ids_in;
 use super::coverage::Coverage;
 use super::{Change, List, Order, Pace};
 use crate::replica::state::State;
+use crate::secrets::secrets;
 use crate::{IssuerError, Result, build};
 
 /// What the log calls the source of such ids. No service's name has a colon.
 const SERVICE: &str = "restore:fleet";
 
-struct Relayed<'a>(&'a Parcel);
+/// Gives a payload if the issuer's relay has it.
+pub type Payloads<'a> = &'a (dyn Fn(&PayloadSpec) -> Option<Bytes> + Sync);
+
+pub(super) struct Relayed<'a>(pub Payloads<'a>, pub Secrets);
 
 impl build::Shelf for Relayed<'_> {
     fn payload(&self, spec: &PayloadSpec) -> Option<Bytes> {
-        let mut payloads = self.0.payloads.iter().map(|payload| &payload.bytes);
-        payloads.find(|bytes| bytes.len() as u64 == spec.len && spec.matches(&sha256(bytes))).cloned()
+        self.0(spec).filter(|bytes| bytes.len() as u64 == spec.len && spec.matches(&sha256(bytes)))
     }
 
     fn bundle(&self, _: &[u8; 32]) -> Option<Bytes> {
@@ -29,6 +32,10 @@ impl build::Shelf for Relayed<'_> {
 
     fn has_answered(&self) -> bool {
         true
+    }
+
+    fn secrets(&self) -> Secrets {
+        self.1.clone()
     }
 }
 
@@ -40,15 +47,17 @@ impl List {
         Ok([&self.name, &self.urgent_part].into_iter().any(|part| standing.forgotten(part).next().is_some()))
     }
 
-    /// Adds the ids of each forgotten release whose payloads are in `relayed`, and returns how many the list lacked.
-    pub fn recall(&self, relayed: &Parcel, now: Timestamp) -> Result<usize> {
+    /// Adds the ids of each forgotten release whose payloads `relayed` gives, and returns how many the list lacked.
+    pub fn recall(&self, relayed: Payloads<'_>, now: Timestamp) -> Result<usize> {
         let (ledger, mut count) = (self.fresh_ledger(&self.machine)?, 0);
         self.download()?;
         let standing = self.standing(&ledger);
         let signed = self.editor(&self.machine, &standing, false)?.ok();
         for (part, pace) in [(&self.urgent_part, Pace::Urgent), (&self.name, Pace::Routine)] {
             for release in standing.forgotten(part) {
-                let Some(file) = build::bundle_of(release, &Relayed(relayed)) else { continue };
+                let Some(file) = build::bundle_of(release, &Relayed(relayed, secrets(&self.machine.stores))) else {
+                    continue;
+                };
                 let mut ids = Vec::from_iter(ids_in(file, pace == Pace::Routine));
                 ids.retain(|id| match pace {
                     Pace::Urgent => signed.as_ref().is_none_or(|signed| !signed.contains(id)),

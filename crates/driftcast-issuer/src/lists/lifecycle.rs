@@ -2,9 +2,11 @@
 
 use driftcast_format::ClassName;
 use driftcast_format::statement::{Program, RootBody};
+use driftcast_patch::list;
 use driftcast_store::locked;
 
 use super::coverage::Known;
+use super::objects::least_epoch;
 use super::signer::Purpose;
 use super::{Change, Clock, Id, List, ListRefusal, Order, Pace, Round, standing};
 use crate::replica::ledger::{self, Ledger};
@@ -13,6 +15,25 @@ use crate::replica::signing;
 use crate::roots::waiting;
 use crate::store::Store;
 use crate::{Issuer, IssuerError, Proposal, Publication, Result, publish};
+
+/// Lists whose logs are to outlive a revocation of keys.
+#[derive(Default)]
+pub(crate) struct Carried {
+    lists: Vec<List>,
+    /// The first epoch whose keys counted until then.
+    trusted: u32,
+}
+
+impl Carried {
+    /// Call it after the commit. It takes what was acknowledged meanwhile, and uploads everything under the new key.
+    pub fn finish(self) {
+        for list in &self.lists {
+            list.machine.stores.shared().inspect(|store| drop(list.download_since(*store, self.trusted)));
+            // If that fails, any daemon or `tend_lists` does it.
+            let _ = list.tend();
+        }
+    }
+}
 
 impl Issuer {
     /// The names of its lists.
@@ -47,6 +68,9 @@ impl Issuer {
         }
         if ledger.trust.root().oldest_program < Program::V0_3 {
             return Err(IssuerError::NeedsNewerFleet { feature: "a list", needs: Program::V0_3 });
+        }
+        if self.0.consent.small == Some(true) && !list::suits_small_devices(ids.iter().cloned()) {
+            return Err(ListRefusal::TooLongForSmall.of(name));
         }
         let list = self.list_to_vouch_for(&ledger, name)?;
         publish::list::retire_urgent_part(&self.0, name, clock())?;
@@ -93,16 +117,16 @@ impl Issuer {
     }
 
     /// The lists whose logs a new root would void in a shared store. No failure here may hold up that root.
-    pub(crate) fn lists_to_carry(&self, proposal: &Proposal) -> Vec<List> {
+    pub(crate) fn lists_to_carry(&self, proposal: &Proposal) -> Carried {
         let revokes =
             || waiting::original(&self.0, proposal).iter().chain([proposal]).any(|it| it.revocation().is_some());
         if self.0.stores.shared().is_none() || !revokes() {
-            return Vec::new();
+            return Carried::default();
         }
         let names = self.without_store().lists().unwrap_or_default();
         let lists = Vec::from_iter(names.iter().filter_map(|name| List::open(&self.0, name).ok()));
         let _ = lists.iter().try_for_each(List::download);
-        lists
+        Carried { lists, trusted: self.0.cached().map_or(u32::MAX, |state| least_epoch(&state)) }
     }
 
     /// Gives a shared store what this machine has of each list's log, and takes what it lacks.
@@ -137,9 +161,10 @@ impl List {
                 state.lists.learn(&self.name, &Known { resumes, tallies: book.tallies() });
             }
             for class in [&self.name, &self.urgent_part] {
-                for (mark, _) in standing::unlogged(&ledger, class) {
-                    state.classes.entry(class.clone()).or_default().history.accepted.insert(mark.id());
-                }
+                let Some(history) = state.classes.get_mut(class).map(|known| &mut known.history) else { continue };
+                history.accepted.extend(standing::unlogged(&ledger, class).map(|(mark, _)| mark.id()));
+                // A release had to replace these unread, because their dates were ahead of its own.
+                history.accepted.extend(std::mem::take(&mut history.bypassed).iter().map(|side| side.id()));
             }
             Ok(())
         });

@@ -1,9 +1,10 @@
 //! Which ids a list has. An id is listed while some addition of it is not taken back, so the batches' order does not matter.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use super::batch::{Batch, Stamp, Stream};
+use super::batch::{Batch, Seen};
 
 /// A batch with more ids than this is searched where it lies. A table takes about 150 bytes for an id.
 const MOST_INDEXED: usize = 2_000;
@@ -12,7 +13,7 @@ const MOST_INDEXED: usize = 2_000;
 pub(crate) struct Members {
     /// How many of the book's batches it has taken in.
     pub taken: usize,
-    small: HashMap<Box<str>, Marks>,
+    small: HashMap<Box<str>, Story>,
     large: Vec<Large>,
 }
 
@@ -22,33 +23,22 @@ struct Large {
     bounds: [Box<str>; 2],
 }
 
-/// For each stream that matters to one id.
+/// The batches that name one id.
 #[derive(Clone, Default)]
-struct Marks(Vec<Mark>);
-
-#[derive(Clone, Copy)]
-struct Mark {
-    stream: Stream,
-    /// The last addition of the id in that stream.
-    added: Stamp,
-    /// How far some removal of the id had seen that stream.
-    removed: Stamp,
+struct Story {
+    /// Those that no removal has taken back.
+    additions: Vec<Arc<Batch>>,
+    removals: Vec<Arc<Batch>>,
 }
 
-impl Marks {
-    fn apply(&mut self, Batch { head, .. }: &Batch) {
-        match &head.order.removes {
-            None => self.raise(Mark { stream: head.stream, added: head.stamp, removed: 0 }),
-            Some(seen) => seen.0.iter().for_each(|(&stream, &removed)| self.raise(Mark { stream, added: 0, removed })),
-        }
-    }
-
-    fn raise(&mut self, new: Mark) {
-        if let Some(mark) = self.0.iter_mut().find(|mark| mark.stream == new.stream) {
-            (mark.added, mark.removed) = (mark.added.max(new.added), mark.removed.max(new.removed));
-        } else {
-            self.0.reserve_exact(1);
-            self.0.push(new);
+impl Story {
+    fn apply(&mut self, batch: &Arc<Batch>) {
+        let takes = |removal: &Batch, addition: &Batch| removal.head.takes.binary_search(&addition.name()).is_ok();
+        if !batch.is_addition() {
+            self.additions.retain(|addition| !takes(batch, addition));
+            self.removals.push(batch.clone());
+        } else if !self.removals.iter().any(|removal| takes(removal, batch)) {
+            self.additions.push(batch.clone());
         }
     }
 }
@@ -64,12 +54,23 @@ impl Members {
         }
     }
 
+    fn story(&self, id: &str) -> Cow<'_, Story> {
+        let mut story = self.small.get(id).map(Cow::Borrowed).unwrap_or_default();
+        let near = self.large.iter().filter(|Large { bounds: [first, last], .. }| (&**first..=&**last).contains(&id));
+        near.filter(|large| large.batch.has(id)).for_each(|large| story.to_mut().apply(&large.batch));
+        story
+    }
+
     /// Whether the id is listed, if any batch names it.
     pub fn find(&self, id: &str) -> Option<bool> {
-        let mut marks = self.small.get(id).cloned().unwrap_or_default();
-        let near = self.large.iter().filter(|Large { bounds: [first, last], .. }| (&**first..=&**last).contains(&id));
-        near.filter(|large| large.batch.has(id)).for_each(|large| marks.apply(&large.batch));
-        (!marks.0.is_empty()).then(|| marks.0.iter().any(|mark| mark.added > mark.removed))
+        let Story { additions, removals } = &*self.story(id);
+        (additions.len() + removals.len() > 0).then_some(!additions.is_empty())
+    }
+
+    /// The names of the additions that a removal of `id` takes back, if its sender saw this state.
+    pub fn taken_back(&self, id: &str, seen: &Seen) -> Vec<u64> {
+        let is_seen = |batch: &&Arc<Batch>| seen.includes(batch.head.stream, batch.head.stamp);
+        self.story(id).additions.iter().filter(is_seen).map(|batch| batch.name()).collect()
     }
 
     pub fn has(&self, id: &str) -> bool {

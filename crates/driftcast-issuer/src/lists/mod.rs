@@ -37,13 +37,14 @@ mod holdings;
 pub(crate) mod lifecycle;
 mod members;
 mod objects;
+mod overheard;
 mod pacer;
 mod quota;
 mod refusal;
 mod signer;
 pub(crate) mod standing;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io::ErrorKind;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -56,6 +57,7 @@ use self::batch::{Batch, Head, Stamp, Stream};
 pub use self::batch::{Order, Pace, Seen};
 use self::book::Book;
 use self::folders::Folders;
+pub use self::forgotten::Payloads;
 use self::members::Members;
 use self::objects::Objects;
 pub use self::pacer::{Backlog, Pacer, Round};
@@ -66,7 +68,7 @@ use crate::error::At;
 use crate::replica::ledger::Ledger;
 use crate::replica::machine::Machine;
 
-/// So many processes of a machine can write at once. Each slot that is ever used makes a list's state tag longer.
+/// So many processes of a machine can write at once. Each slot that is ever used makes the issuer's state longer.
 const USUAL_SLOTS: u16 = 3;
 /// A writer takes a further slot each time that it has tried the others this often, since their holders may be paused.
 const TRIES_PER_SLOT: u16 = 200;
@@ -153,16 +155,26 @@ impl List {
         let (stream, _slot) = self.take_stream()?;
         // A file that cannot be read must not stop a revocation, and the clock nearly always gives a later stamp.
         let _ = folders.read(&self.book, false);
-        let mut stamp = (now.unix_ms() as Stamp * 1000).max(locked(&self.book).last_stamp(stream).saturating_add(1));
-        let mut batches = Vec::new();
+        let now_us = now.unix_ms() as Stamp * 1000;
+        let mut stamp = now_us.max(locked(&self.book).last_stamp(stream).saturating_add(1));
+        // A removal leaves out what earlier ones took back, so it is only as durable as those are.
+        let has_removal = in_turn.values().any(|(order, _)| order.removes.is_some());
+        let (mut batches, mended) = (Vec::new(), if has_removal { folders.mend(&self.book) } else { Ok(()) });
         for (order, ids) in in_turn.into_values() {
-            batches.extend(Batch::of(&self.name, Head { stream, stamp, order: order.clone() }, ids));
+            let takes = order.removes.as_ref().map(|seen| self.taken_back(&ids, seen)).unwrap_or_default();
+            let head = Head { stream, stamp, lead_us: stamp - now_us, order: order.clone(), takes };
+            batches.extend(Batch::of(&self.name, head, ids));
             stamp = batches.last().map_or(stamp, |last| last.head.stamp.saturating_add(1));
         }
-        let both = folders.append(batches, &self.book)?;
+        let both = folders.append(batches, &self.book)?.and(mended);
         // A shared store is the second copy. Without one, a restore of either folder would lose the change.
         both.or_else(|error| if self.machine.stores.remote.is_some() { Ok(()) } else { Err(error) })?;
         Ok(self.seen())
+    }
+
+    fn taken_back(&self, ids: &[&Id], seen: &Seen) -> Vec<u64> {
+        let members = self.members();
+        Vec::from_iter(BTreeSet::from_iter(ids.iter().flat_map(|id| members.taken_back(id.as_str(), seen))))
     }
 
     fn take_stream(&self) -> Result<(Stream, Lock)> {
@@ -250,9 +262,10 @@ impl List {
         locked(&self.book).tallies().seen()
     }
 
-    /// Whether this process has come as far as `seen`. A removal that named more would take back additions to come.
+    /// Whether this process can tell which additions `seen` includes. It cannot if it lacks one, or has one that the
+    /// state's reader lacked.
     pub fn has_seen(&self, seen: &Seen) -> bool {
-        self.seen().covers(seen)
+        locked(&self.book).agrees_with(seen)
     }
 
     /// Whether the log lists `id`, signed or not.
@@ -298,7 +311,7 @@ impl List {
             let all = || batch.ids().filter_map(|id| id.parse().ok()).collect();
             let change = Change { order: batch.head.order.clone(), ids: id.map_or_else(all, |id| vec![id.clone()]) };
             Logged {
-                unix_ms: (batch.head.stamp / 1000) as i64,
+                unix_ms: (batch.head.recorded_us() / 1000) as i64,
                 machine: hex::encode(batch.head.stream.machine),
                 change,
             }

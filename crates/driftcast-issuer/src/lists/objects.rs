@@ -2,7 +2,8 @@
 //!
 //! Whatever is in the log gets signed for the fleet, and the store is not trusted with that. So an object starts with a
 //! release key's signature. After a revocation of keys the old objects no longer count, and each machine uploads again
-//! what it had from them.
+//! what it had from them. A writer looks for a revocation after its upload, and the machine that revokes looks for objects
+//! after its commit, so one of them sees the other.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
@@ -20,6 +21,7 @@ use super::folders::dir_of;
 use super::holdings::{Holdings, PACK_FROM_FILES, in_files};
 use crate::replica::attestation::Hex;
 use crate::replica::ledger::Ledger;
+use crate::replica::state::State;
 use crate::store::Store;
 use crate::{IssuerError, Result};
 
@@ -75,8 +77,8 @@ impl Known {
 }
 
 /// The first epoch whose keys have not been revoked.
-fn least_epoch(ledger: &Ledger) -> u32 {
-    ledger.state.revocations.last().copied().unwrap_or(1)
+pub(super) fn least_epoch(state: &State) -> u32 {
+    state.revocations.last().copied().unwrap_or(1)
 }
 
 fn keys_of(ledger: &Ledger, epoch: u32) -> impl Iterator<Item = PublicKey> {
@@ -95,7 +97,7 @@ impl List {
         let count = locked(&self.book).batches.len();
         let lacking = {
             let Known { holdings, epochs } = &mut *locked(&self.objects.known);
-            let revoked = epochs.iter().filter(|(_, epoch)| **epoch < least_epoch(&ledger));
+            let revoked = epochs.iter().filter(|(_, epoch)| **epoch < least_epoch(&ledger.state));
             revoked.for_each(|(name, _)| holdings.forget(name));
             holdings.lacking(count)
         };
@@ -109,18 +111,22 @@ impl List {
     fn put(&self, store: &dyn Store, ledger: &Ledger, numbers: &[usize]) -> Result<String> {
         let (keyring, newest) = (self.machine.keyring()?, ledger.trust.epoch());
         let held = |epoch| Some((epoch, keys_of(ledger, epoch).find_map(|key| keyring.get(key))?));
-        let no_key = || IssuerError::NoKey {
+        let no_key = |epoch| IssuerError::NoKey {
             dir: self.machine.paths.keys(),
             what: format!("the changes of {}", self.name),
-            epoch: newest,
+            epoch,
         };
-        let (epoch, key) = (least_epoch(ledger)..=newest).rev().find_map(held).ok_or_else(no_key)?;
+        let (epoch, key) = (least_epoch(&ledger.state)..=newest).rev().find_map(held).ok_or_else(|| no_key(newest))?;
         let batches = locked(&self.book).pick(numbers);
         let body = batch::joined(batches.iter().map(|batch| &**batch));
         let signature = Hex(statement::sign(key, &message(ledger, &self.name, &body))?.to_bytes());
         let object = Bytes::from([encoding::encode(&Seal { epoch, signature }), body].concat());
         let name = format!("{}-{}{OBJECT}", self.own_prefix(), hex::encode(&signature.0[..16]));
         store.put(&[(name.clone(), object.clone())])?;
+        let least = least_epoch(&self.machine.first_read()?.0);
+        if epoch < least {
+            return Err(no_key(least));
+        }
         self.note(&name, epoch, numbers, object.len());
         Ok(name)
     }
@@ -157,6 +163,11 @@ impl List {
 
     /// Takes in every batch that the store had when this was called, and notices the objects that it has lost.
     pub(super) fn download_from(&self, store: &dyn Store) -> Result<()> {
+        self.download_since(store, u32::MAX)
+    }
+
+    /// As [`Self::download_from`]. The keys from the `trusted` epoch on count, even if they have been revoked.
+    pub(super) fn download_since(&self, store: &dyn Store, trusted: u32) -> Result<()> {
         let _alone = locked(&self.objects.downloading);
         for _ in 0..MOST_LISTINGS {
             // One that is uploaded from here on may be missing from the listing.
@@ -171,7 +182,7 @@ impl List {
             let (ledger, mut is_whole) = (self.ledger()?, true);
             for (name, object) in new.iter().zip(get_all(store, &new)?) {
                 is_whole &= object.is_some();
-                object.inspect(|object| self.take_object(&ledger, name, object));
+                object.inspect(|object| self.take_object(&ledger, trusted, name, object));
             }
             if is_whole {
                 let mut objects = locked(&self.objects.known);
@@ -182,7 +193,7 @@ impl List {
         Ok(())
     }
 
-    fn take_object(&self, ledger: &Ledger, name: &str, object: &Bytes) {
+    fn take_object(&self, ledger: &Ledger, trusted: u32, name: &str, object: &Bytes) {
         let mut body = &object[..];
         let seal = encoding::take::<Seal>(&mut body).filter(|Seal { epoch, signature }| {
             let (message, signature) = (message(ledger, &self.name, body), Signature::from_bytes(&signature.0));
@@ -190,7 +201,7 @@ impl List {
         });
         let (epoch, (batches, _)) = (seal.map_or(0, |it| it.epoch), Batch::all_in(&self.name, &object.slice_ref(body)));
         let mut book = locked(&self.book);
-        let numbers: Option<Vec<_>> = match epoch >= least_epoch(ledger) {
+        let numbers: Option<Vec<_>> = match epoch >= least_epoch(&ledger.state).min(trusted) {
             true => Some(batches.into_iter().map(|batch| book.insert(batch)).collect()),
             false => batches.iter().map(|batch| book.number_of(batch.check)).collect(),
         };

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use driftcast_format::{Now, Timestamp, Uptime};
 
 use super::Change;
-use super::attempt::MOST_CARRIED;
 use super::batch::{Batch, Pace};
 use super::refusal::Doubt;
 
@@ -32,8 +31,8 @@ pub struct Backlog {
     pub changes: usize,
     /// Why some of them cannot be signed now.
     pub doubt: Option<Doubt>,
-    /// How many of the additions are not urgent.
-    pub(super) unhurried: usize,
+    /// Whether a bucket's other machines confirm nothing while this one is cut off.
+    pub is_awaited: bool,
     pub(super) queues: [Option<Queue>; 3],
     /// Whether it needs a release although no change waits.
     pub(super) is_unsettled: bool,
@@ -60,13 +59,12 @@ impl Backlog {
     }
 
     /// Why a change waits for more than its pace, by the backlog of the routine round.
-    pub fn holds_back(&self, Change { order, ids }: &Change) -> Option<Doubt> {
+    pub fn holds_back(&self, Change { order, .. }: &Change) -> Option<Doubt> {
         self.doubt.filter(|doubt| match doubt {
             _ if order.removes.is_some() => true,
             _ if order.pace == Pace::Urgent => false,
-            Doubt::CutOff => self.unhurried.max(ids.len()) > MOST_CARRIED,
             Doubt::Restored => true,
-            Doubt::Lost | Doubt::Overheard => false,
+            Doubt::CutOff | Doubt::Lost | Doubt::Overheard => false,
         })
     }
 

@@ -7,22 +7,25 @@ use std::collections::{BinaryHeap, HashMap};
 use driftcast_format::Timestamp;
 use driftcast_store::locked;
 
-use super::batch::Stamp;
 use super::{Change, List, Pace};
 
 const DAY_US: u64 = 86_400_000_000;
+/// A change that is dated further ahead than this was made by a wrong clock, and would count until its date.
+const MOST_AHEAD_US: u64 = 3_600_000_000;
 
 /// The urgent changes of one list in the last 24 hours.
 #[derive(Default)]
 pub struct Quotas {
     /// How many of the book's batches it has taken in.
     taken: usize,
+    /// The latest date of a change that it has counted.
+    latest_us: u64,
     by_service: HashMap<String, Spent>,
 }
 
 #[derive(Default)]
 struct Spent {
-    batches: BinaryHeap<Reverse<(Stamp, usize)>>,
+    batches: BinaryHeap<Reverse<(u64, usize)>>,
     total: usize,
 }
 
@@ -30,16 +33,23 @@ impl Quotas {
     /// Makes bulk of each urgent change that would take its service beyond the quota which comes with it. The changes
     /// are to be recorded together, and before the next call.
     pub fn apply<'a>(&mut self, list: &List, changes: impl Iterator<Item = (&'a mut Change, usize)>, now: Timestamp) {
-        let (book, since) = (locked(&list.book), (now.unix_ms() as u64 * 1000).saturating_sub(DAY_US));
+        let now_us = now.unix_ms() as u64 * 1000;
+        let (book, day) = (locked(&list.book), now_us.saturating_sub(DAY_US)..now_us + MOST_AHEAD_US);
+        if self.latest_us >= day.end {
+            *self = Self::default();
+        }
         let new = book.batches[std::mem::replace(&mut self.taken, book.batches.len())..].iter();
-        for batch in new.filter(|batch| batch.head.order.pace == Pace::Urgent && batch.head.stamp >= since) {
+        for batch in
+            new.filter(|batch| batch.head.order.pace == Pace::Urgent && day.contains(&batch.head.recorded_us()))
+        {
+            self.latest_us = self.latest_us.max(batch.head.recorded_us());
             let spent = self.by_service.entry(batch.head.order.service.clone()).or_default();
-            spent.batches.push(Reverse((batch.head.stamp, batch.count)));
+            spent.batches.push(Reverse((batch.head.recorded_us(), batch.count)));
             spent.total += batch.count;
         }
         drop(book);
         for Spent { batches, total } in self.by_service.values_mut() {
-            while let Some(&Reverse((_, count))) = batches.peek().filter(|Reverse((stamp, _))| *stamp < since) {
+            while let Some(&Reverse((_, count))) = batches.peek().filter(|Reverse((at_us, _))| *at_us < day.start) {
                 *total -= count;
                 batches.pop();
             }

@@ -17,6 +17,8 @@ pub enum ListRefusal {
     IsFile,
     #[error("a list's name has at most 25 letters, digits, dots, dashes or underscores")]
     LongName,
+    #[error("its ids are too many for small devices, which have room for about 3,000 UUIDs or 8,000 card numbers")]
+    TooLongForSmall,
     #[error("it is a list, which {0}. Use `driftcast list add`, `remove` and `export`")]
     Unsupported(&'static str),
     #[error("this is the urgent part of the list {0}, which only `driftcast list` changes")]
@@ -25,7 +27,7 @@ pub enum ListRefusal {
     OtherSigner(&'static str),
     #[error("a list cannot be made or resumed without the bucket")]
     CutOff,
-    #[error("its signed files are lost, and cannot be made again from its log, since {0}")]
+    #[error("this machine lacks some of what was signed, and cannot make that again from its log, since {0}")]
     Unmendable(Doubt),
     #[error("another release of it came first")]
     Overtaken,

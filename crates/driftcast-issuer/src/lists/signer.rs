@@ -6,13 +6,14 @@
 
 use std::sync::{Arc, Mutex};
 
-use driftcast_format::Bytes;
+use driftcast_format::{Bytes, Version};
 use driftcast_patch::list::{Editor, Files};
 use driftcast_store::locked;
 
 use super::attempt::{Attempt, Then, Work};
 use super::batch::Batch;
 use super::book::{Beyond, Tallies};
+use super::overheard::Overheard;
 use super::standing::{self, Part, Standing};
 use super::{Backlog, Clock, Doubt, List, ListRefusal, Pace, Round, Seen};
 use crate::error::OUTRUN;
@@ -32,6 +33,7 @@ pub(super) type Hash = [u8; 32];
 pub(super) struct Shared {
     /// The files that were last read or signed, with the hashes of the base and the urgent part.
     pub editor: Mutex<Option<([Hash; 2], Editor)>>,
+    pub overheard: Mutex<Overheard>,
     /// Held while the urgent part is signed, so that this process does not race with itself.
     urgent_turn: Mutex<()>,
 }
@@ -52,8 +54,7 @@ impl List {
         self.sign_by(&self.machine, round, Purpose::Changes, clock)
     }
 
-    /// As [`Self::sign`], going by what this machine last saw of a shared store. It signs only additions, and only in the
-    /// urgent part.
+    /// As [`Self::sign`], going by what this machine last saw of a shared store. It signs only additions.
     pub fn sign_alone(&self, round: Round, clock: Clock<'_>) -> Result<Vec<Publication>> {
         self.sign_by(&self.machine.without_store(), round, Purpose::Changes, clock)
     }
@@ -65,9 +66,6 @@ impl List {
         purpose: Purpose,
         clock: Clock<'_>,
     ) -> Result<Vec<Publication>> {
-        // The operator also answers for what a lost machine has signed alone, so that devices stop waiting for that.
-        let consent = Consent { overrule: purpose == Purpose::Resuming, ..Consent::default() };
-        let machine = &Machine { consent, ..machine.clone() };
         let (mut made, now_s) = (Vec::new(), clock().unix_ms() as u64 / 1000);
         let may_call = round == Round::Routine && machine.stores.shared().is_some();
         let (mut is_restore_harmless, mut has_bulk) = (purpose != Purpose::Changes, false);
@@ -95,12 +93,21 @@ impl List {
             let part = if round == Round::Urgent { &mut standing.urgent } else { &mut standing.base };
             part.is_unsettled |= purpose != Purpose::Changes;
             let (tallies, doubt, work) = self.survey(&standing, round, machine.stores.is_cut_off, is_restore_harmless);
+            // Both parts take the mark for small devices from the base, whichever machine signs them.
+            let small = machine
+                .consent
+                .small
+                .filter(|_| purpose == Purpose::Making)
+                .or(standing.base.own.map(|(_, own)| own.is_small));
+            // The operator also answers for what a lost machine has signed alone, so that devices stop waiting for that.
+            let consent = Consent { overrule: purpose == Purpose::Resuming, small, ..Consent::default() };
+            let machine = &Machine { consent, ..machine.clone() };
             let mut attempt =
                 Attempt { list: self, machine, standing, doubt, tallies, work, clock, now_s, made: &mut made };
             let outcome = match round {
                 _ if has_bulk => attempt.demand_base(),
                 Round::Urgent => attempt.sign_urgent_part(),
-                Round::Routine if machine.stores.is_cut_off => attempt.carry_additions(),
+                Round::Routine if machine.stores.is_cut_off => attempt.sign_additions_apart(|| drop(turn.take())),
                 Round::Routine => attempt.sign_base(|| drop(turn.take())),
             };
             match outcome {
@@ -119,6 +126,9 @@ impl List {
             // After a restore of the directory, only the spare knows of the last release, and nobody can be sent that.
             part.is_unsettled |= status::lacks_payloads(&self.machine, ledger, part.class).unwrap_or(false);
         }
+        let hashes = standing.base.sha256().zip(standing.urgent.sha256()).map(<[Hash; 2]>::from);
+        let is_wanted = |(read, editor): &(_, Editor)| Some(*read) == hashes && !editor.is_complete();
+        standing.base.is_unsettled |= locked(&self.signing.editor).as_ref().is_some_and(is_wanted);
         standing
     }
 
@@ -159,9 +169,16 @@ impl List {
         let is_unsettled = part.is_unsettled || part.needs_check();
         let queues = Backlog::queues(work.all().filter(|it| it.is_addition() || doubt.is_none()), self.machine_id);
         let changes = work.all().map(|batch| batch.count).sum();
-        let unhurried = work.unhurried().map(|batch| batch.count).sum();
-        let issued = if is_cut_off { &standing.urgent } else { part }.issued();
-        Ok(Backlog { changes, doubt, unhurried, queues, is_unsettled: is_unsettled && !is_cut_off, issued })
+        let issued = part.issued().max(if is_cut_off { &standing.urgent } else { part }.issued());
+        let is_unsettled = (is_unsettled && !is_cut_off) || (round == Round::Urgent && self.is_displaced(&standing));
+        Ok(Backlog {
+            changes,
+            doubt,
+            is_awaited: ledger.state.roll.has(self.machine.id()),
+            queues,
+            is_unsettled,
+            issued,
+        })
     }
 
     /// Whether the round has signed its share of the additions that `seen` includes, or else of the removals.
@@ -171,6 +188,12 @@ impl List {
         let waiting = if additions { work.additions } else { work.removals };
         let is_in_force = [&self.name, &self.urgent_part].iter().all(|part| ledger.in_force(part).is_some());
         Ok(is_in_force && !waiting.all().any(|batch| seen.includes(batch.head.stream, batch.head.stamp)))
+    }
+
+    /// The version of the round's last release, which `fleet wait` takes.
+    pub fn version(&self, round: Round) -> Result<Option<Version>> {
+        let class = if round == Round::Urgent { &self.urgent_part } else { &self.name };
+        Ok(self.ledger()?.own(class).map(|(_, own)| own.version))
     }
 
     /// Reads the newest signed files, so that the next urgent change does not wait for that.

@@ -6,9 +6,10 @@ use driftcast_format::{Bytes, ClassName, sha256};
 use super::guard::edits;
 use super::permit::{Intent, authorise};
 use super::rollout::RolloutRefusal;
+use super::small::{self, Size};
 use super::{Basis, Content, Publication, check_size, earlier_bundle, refused};
 use crate::build::stage::Stage;
-use crate::build::{self, Built, Site};
+use crate::build::{self, Built, Shelf as _, Site};
 use crate::keys::Key;
 use crate::replica::ledger::Ledger;
 use crate::replica::line::Record;
@@ -16,7 +17,7 @@ use crate::replica::machine::Machine;
 use crate::replica::shelf::Shelf;
 use crate::replica::signing;
 use crate::replica::state::Files;
-use crate::{IssuerError, Result};
+use crate::{IssuerError, Result, SecretRefusal};
 
 /// A release that waits for its commit, with its files saved.
 pub(super) struct Draft {
@@ -57,7 +58,7 @@ pub(super) fn record(machine: &Machine, body: &ReleaseBody, built: &Built, key: 
     Record { memory: Some(built.memory), ..Record::new(body, built.patch_bytes, key, machine.name.as_deref()) }
 }
 
-/// The release, and its bundles. With a rollout, the costs are the staged bundle's, and the added payloads are of both.
+/// The release, and its bundles as they are saved. With a rollout, the costs are the staged bundle's, and the added payloads are of both.
 pub(super) fn build(
     machine: &Machine,
     basis: &Basis,
@@ -89,6 +90,20 @@ pub(super) fn build(
     // The shelf also keeps an older revocation, whose checkpoint devices may have dropped.
     let recent = &shelf.releases[..shelf.releases.len().min(crate::KEPT_VERSIONS)];
     let recent = if basis.continues_log && !retires { recent } else { &[] };
+    let size = small::size(machine, basis, shelf, content, &bundle)?;
+    let is_small = size == Size::Small;
+    let recent = &recent[..recent.iter().take_while(|it| !is_small || it.has_small_forms()).count()];
+    let generation = basis.generation.filter(|_| !retires);
+    if basis.generation.is_none() && shelf.releases.iter().any(|release| release.secret.is_some()) {
+        return Err(SecretRefusal::WasSecret(class.clone()).into());
+    }
+    let cipher =
+        shelf.cipher(class, generation).ok_or_else(|| SecretRefusal::NoMasterKey(machine.paths.master_key()))?;
+    // A patch would save a fifth of the keys, and a device that has missed several would fetch one for each.
+    let has_new_keys = recent.first().is_some_and(|last| last.is_keys() && last.sha256 != sha256(&bundle));
+    let recent = if has_new_keys { &[] } else { recent };
+    // A log is all secret or all public.
+    let recent = &recent[..recent.iter().take_while(|it| it.secret.is_some() == generation.is_some()).count()];
     let Basis { restart_position, leaves_gap, .. } = *basis;
     let site = Site {
         recent,
@@ -98,17 +113,18 @@ pub(super) fn build(
         mtu: machine.mtu,
         now: basis.issued,
         is_list: matches!(content, Content::List(_)),
+        is_small,
         oldest_program: basis.trust.root().oldest_program,
+        cipher: &cipher,
     };
     let does_not_rebuild = || IssuerError::DoesNotRebuild(class.clone());
     let Some(terms) = basis.terms.clone() else {
         let built = build::build(&site, &bundle, progress);
-        let built = shelf.check().and(built.ok_or_else(does_not_rebuild))?;
-        return Ok((
-            ReleaseBody { opa, ..body(basis, class, &bundle, retires, lineage(retires), &built) },
-            vec![bundle],
-            built,
-        ));
+        let mut built = shelf.check().and(built.ok_or_else(does_not_rebuild))?;
+        built.delivery.is_small = size != Size::Any;
+        let mut body = ReleaseBody { opa, ..body(basis, class, &bundle, retires, lineage(retires), &built) };
+        (body.sha256, body.delivery.secret) = (cipher.hash(body.sha256), basis.generation);
+        return Ok((body, vec![cipher.encrypt_checkpoint(bundle)], built));
     };
     let general = if basis.promotes { Content::Promotion(Audience::EVERYONE) } else { Content::General };
     let (general, retires) = resolve(machine, shelf, &general)?;

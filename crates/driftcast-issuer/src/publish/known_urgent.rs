@@ -3,10 +3,13 @@
 use driftcast_format::statement::{DecisionId, KnownUrgent};
 use driftcast_format::{ClassName, Version};
 
+use crate::history::Source;
 use crate::replica::ledger::{Ledger, is_delegated};
 use crate::replica::machine::Machine;
 
 /// All that the `parents` of a new decision were or knew of. The decision has `version`, and includes `urgent`.
+///
+/// Every release of a list's base counts as a revocation, if its ids are in the log.
 pub(super) fn of_next(
     machine: &Machine,
     ledger: &Ledger,
@@ -16,18 +19,24 @@ pub(super) fn of_next(
 ) -> Option<KnownUrgent> {
     let (history, root) = (ledger.state.history(class), ledger.trust.root());
     let (mut through, mut known, mut is_handed_on) = (Version::NONE, Vec::new(), false);
+    let is_base = ledger.state.lists.of_part(class) == Some(class);
     for parent in parents {
         let marks = || history.marks.keys().filter(|mark| mark.id() == *parent);
+        if is_base && marks().all(|mark| history.marks[mark] != Source::Log) {
+            continue;
+        }
+        known.extend(is_base.then_some(parent.version));
         let said = marks().find_map(|mark| ledger.release(class, mark)?.lineage.known_urgent.as_ref());
         known.extend(marks().map(|mark| mark.urgent()));
         // A thief must not answer for revocations that are still to come.
         known.extend(said.iter().flat_map(|said| &said.latest).filter(|it| **it <= parent.version));
         // One that does not say, as from 0.2.0 or from before `issuer move`, may have known of any up to its own.
-        let assumed = || marks().map(|mark| mark.rank.urgent).max().unwrap_or_default();
+        let urgents = || marks().map(|mark| mark.rank.urgent);
+        let assumed = || urgents().chain(is_base.then_some(parent.version)).max().unwrap_or_default();
         through = through.max(said.map_or_else(assumed, |said| said.through.min(parent.version)));
         is_handed_on |= said.is_some();
     }
-    if machine.consent.overrule && urgent == version {
+    if machine.consent.overrule && (urgent == version || is_base) {
         through = version;
     }
     // A panel's releases are put in order by its approvers, and those of 0.2.0 refuse a field that they cannot show.

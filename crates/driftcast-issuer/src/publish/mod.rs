@@ -12,7 +12,9 @@ pub(crate) mod permit;
 pub(crate) mod rollout;
 mod routine;
 pub(crate) mod schedule;
+pub(crate) mod small;
 
+use driftcast_format::secret::GenerationId;
 use driftcast_format::statement::{Audience, Lineage, PublicKey, Release, RolloutTerms, Trust};
 use driftcast_format::{Bytes, ClassName, MAX_BUNDLE_BYTES, MAX_CLASSES, Timestamp, Version, sha256};
 
@@ -36,7 +38,7 @@ use crate::replica::shelf::Shelf;
 use crate::replica::state::Entry;
 use crate::replica::status::{self, Conflict};
 use crate::replica::{authorship, awareness, hearing, signing, upkeep, void};
-use crate::{IssuerError, MAX_NAMES, Result};
+use crate::{IssuerError, MAX_NAMES, Result, SecretRefusal, secrets};
 
 /// What a class held when a publication was asked for. The publication replaces that, and nothing later.
 #[derive(Debug)]
@@ -168,6 +170,8 @@ struct Basis {
     lineage: Lineage,
     follows: Follows,
     opa: guard::opa::Past,
+    /// Set if the class is secret. An eviction changes it.
+    generation: Option<GenerationId>,
     /// Set if the decision's bundle is to be staged.
     terms: Option<RolloutTerms>,
     /// Whether it is staged beside the bundle that was staged until now.
@@ -206,6 +210,23 @@ fn may_have_leapt(ledger: &Ledger, class: &ClassName) -> bool {
 }
 
 pub(crate) fn decide(
+    machine: &Machine,
+    start: &Start,
+    decision: &Decision,
+    progress: &dyn Fn(Stage),
+) -> Result<Publication> {
+    for _ in 0..secrets::MOST_RACES {
+        match decide_with_present_keys(machine, start, decision, progress) {
+            Err(IssuerError::Secret(SecretRefusal::KeysOutdated)) => {
+                secrets::sign_keys(&Machine { log_note: None, ..machine.clone() }, &<_>::default(), decision.now)?
+            }
+            outcome => return outcome,
+        };
+    }
+    Err(SecretRefusal::KeysOutdated.into())
+}
+
+fn decide_with_present_keys(
     machine: &Machine,
     start: &Start,
     decision: &Decision,
@@ -421,6 +442,7 @@ fn admit_now(machine: &Machine, ledger: Ledger, class: &ClassName) -> Result<(Le
 
 /// Checks that `class` can be published, and finds the key that would sign it: its panel's, or one on this machine.
 fn admit(machine: &Machine, ledger: &Ledger, class: &ClassName) -> Result<PublicKey> {
+    secrets::refuse_key_class(machine, class)?;
     let key = match ledger.trust.root().panel_of(class) {
         Some((_, key, _)) => key,
         None => signing::release_key(machine, &ledger.trust, class)?.public(),
@@ -457,6 +479,7 @@ fn basis(
 ) -> Result<Basis> {
     // A list is made from its log, which has every revocation, and not from a file that may be stale or a thief's.
     let (is_urgent, is_list) = (decision.urgent, matches!(decision.content, Content::List(_)));
+    let generation = secrets::generation_for(machine, ledger, class, decision)?;
     if !is_urgent && !is_list {
         routine::check(machine, ledger, class, key, &decision.content)?;
     }
@@ -527,6 +550,7 @@ fn basis(
         urgent,
         lineage,
         opa: guard::opa::Past::of(ledger, class),
+        generation,
         follows: overheard.last().map_or_else(|| follows(ledger, class), |mark| Follows::Overheard(mark.rank.version)),
         terms,
         promotes,

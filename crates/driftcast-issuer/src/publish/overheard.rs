@@ -4,7 +4,7 @@
 use driftcast_format::statement::{DecisionId, Rank};
 use driftcast_format::{ClassName, Timestamp, Version};
 
-use crate::history::{History, Lane, Mark, Source};
+use crate::history::{History, Mark, Source, Stripe};
 use crate::replica::ledger::Ledger;
 use crate::replica::machine::Machine;
 use crate::replica::state::{Class, Entry};
@@ -20,12 +20,12 @@ pub(super) fn marks<'a>(machine: &Machine, ledger: &'a Ledger, class: &ClassName
 
 /// One of an earlier epoch does not count, since a new root and a publication are the remedy for a thief's. Nor does one
 /// whose defeat the operator has accepted. A restored machine takes every release of its key for one that it has forgotten,
-/// but it can have signed only in its own lane, or through the store. Without the store it cannot tell who did that.
+/// but it can have signed only in its own stripe, or through the store. Without the store it cannot tell who did that.
 fn is_overheard(machine: &Machine, ledger: &Ledger, history: &History, mark: &Mark) -> bool {
     let source = history.marks[mark];
-    let own_lanes = [Lane::Shared, Lane::Apart(ledger.state.lanes.of(machine.id()))];
+    let own_stripes = [Stripe::Shared, Stripe::Apart(ledger.state.stripes.of(machine.id()))];
     let is_anothers_revocation =
-        history.has_only_overheard(mark) && !own_lanes.iter().any(|lane| lane.has(mark.id().version));
+        history.has_only_overheard(mark) && !own_stripes.iter().any(|stripe| stripe.has(mark.id().version));
     let may_be_anothers = machine.stores.is_cut_off || is_anothers_revocation;
     (source == Source::Stranger || (source == Source::Forgotten && may_be_anothers))
         && mark.rank.version.epoch() == ledger.trust.epoch()

@@ -26,6 +26,8 @@ pub struct Consent {
     pub overrule: bool,
     /// What a published file was made from, and so what it may replace.
     pub origin: crate::Origin,
+    /// Whether the class is for small devices from this release on. If it is unset, the class stays as it is.
+    pub small: Option<bool>,
 }
 
 /// Why a release is made.

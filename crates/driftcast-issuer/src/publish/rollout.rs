@@ -70,6 +70,8 @@ pub enum RolloutRefusal {
     Conflict,
     #[error("a class that needs approvers cannot have staged or scheduled releases")]
     Panel,
+    #[error("a class for small devices cannot have staged or scheduled releases")]
+    Small,
     #[error(
         "its date has come, but {0}, so the schedule may have been cancelled. Devices that do not know of schedules \
          are waiting for it. See `driftcast issuer status`"
@@ -182,6 +184,12 @@ pub(super) fn standing(
     super::guard::edits::check_versions(machine, ledger, class)?;
     let step = step(machine, ledger, class, decision, surely_come);
     let (Ok(Step::Standing(terms)), Some((entry, release))) = (step, ledger.offered(class)) else { return Ok(None) };
+    if machine.consent.small.is_some_and(|is_small| is_small != release.is_small) {
+        return Ok(None);
+    }
+    if machine.secrecy == crate::secrets::Secrecy::Secret {
+        return Ok(None);
+    }
     // Publishing a bundle again is the way to put back its files.
     for asked in release.staged().filter(|_| terms.is_some()).into_iter().chain([release]) {
         if !has_payloads(machine, entry, asked)? {

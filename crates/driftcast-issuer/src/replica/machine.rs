@@ -26,8 +26,9 @@ use super::{arrivals, format1, format2, hearing, log, spare, trust_file, upkeep}
 use crate::clock::Moment;
 use crate::error::{At, OUTRUN};
 use crate::files::{self, Found};
-use crate::history::{Lane, MachineId};
+use crate::history::{MachineId, Stripe};
 use crate::keys::Keyring;
+use crate::secrets::Secrecy;
 use crate::store::{Head, Store};
 use crate::tenure::Tenure;
 use crate::{Consent, IssuerError, Paths, Result};
@@ -51,6 +52,7 @@ pub(crate) struct Machine {
     /// The operator's reason for whatever it logs.
     pub log_note: Option<Note>,
     pub consent: Consent,
+    pub secrecy: Secrecy,
     /// How long an urgent decision may go on losing races for the head.
     pub race_limit: Option<Duration>,
     /// Whether a standby did not answer the call that came before this decision.
@@ -247,34 +249,34 @@ impl Machine {
         Some(Timestamp::from_unix_ms((latest_us / 1000) as i64))
     }
 
-    pub fn lane(&self, state: &State) -> Lane {
+    pub fn stripe(&self, state: &State) -> Stripe {
         match (&self.stores.remote, self.stores.is_cut_off) {
-            (None, _) => Lane::Only,
-            (Some(_), false) => Lane::Shared,
-            (Some(_), true) => Lane::Apart(state.lanes.of(self.id())),
+            (None, _) => Stripe::Only,
+            (Some(_), false) => Stripe::Shared,
+            (Some(_), true) => Stripe::Apart(state.stripes.of(self.id())),
         }
     }
 
     /// The version of a decision that `key` signs, from `lowest` on. The signers of a delegated class may not have heard
-    /// each other, so each key keeps to a lane of its own.
+    /// each other, so each key keeps to a stripe of its own.
     pub fn version_from(&self, ledger: &Ledger, class: &ClassName, key: PublicKey, lowest: Version) -> Option<Version> {
         let root = ledger.trust.root();
         let may_collide = is_delegated(root, class) && !self.stores.is_cut_off;
         let place = root.release_keys.iter().position(|listed| listed.key == key).filter(|_| may_collide);
-        place.map_or_else(|| self.lane(&ledger.state), Lane::Signer).from(lowest)
+        place.map_or_else(|| self.stripe(&ledger.state), Stripe::Signer).from(lowest)
     }
 
-    /// Gives this machine a [lane](Lane) of versions in the shared store. A machine without a name is only being set
+    /// Gives this machine a [stripe](Stripe) of versions in the shared store. A machine without a name is only being set
     /// up, and gets none.
-    pub fn claim_lane(&self, state: &mut State) {
+    pub fn claim_stripe(&self, state: &mut State) {
         if self.name.is_some() && self.stores.shared().is_some() {
-            state.lanes.claim(self.id(), |holder| state.roll.has(holder));
+            state.stripes.claim(self.id(), |holder| state.roll.has(holder));
         }
     }
 
     /// Whether another machine may use the shared store, and so may have published without it.
     pub fn may_have_partner(&self, state: &State) -> bool {
-        self.stores.remote.is_some() && !state.lanes.holders().eq([self.id()])
+        self.stores.remote.is_some() && !state.stripes.holders().eq([self.id()])
     }
 
     /// Whether the fleet may have a later decision than `release` that is unknown here.
@@ -418,7 +420,7 @@ impl Machine {
         if let (Some(shared), Some(stored)) = (self.stores.shared(), &reading.stored) {
             self.supply(shared, &reading.state, stored)?;
             arrivals::announce_in_store(self, stored, &mut next);
-            self.claim_lane(&mut next);
+            self.claim_stripe(&mut next);
             if turn.is_none() && *state != (State { heartbeat: state.heartbeat, ..stored.clone() }) {
                 *turn = Turn::ask(&self.stores, Whom::Heartbeats);
             }

@@ -120,6 +120,11 @@ impl Restores {
         self.open().any(|id| !self.rotated.contains(id) && !self.heard.contains(id))
     }
 
+    /// As [`Self::is_unheard`], for what a rotation does not answer for.
+    pub fn lacks_neighbour(&self) -> bool {
+        self.open().any(|id| !self.heard.contains(id))
+    }
+
     /// Whether the class may have a release that is later than all in its history.
     pub fn may_lack_release(&self, class: &ClassName) -> bool {
         self.open().any(|id| self.published.get(class).is_none_or(|followed| !followed.contains(id)))

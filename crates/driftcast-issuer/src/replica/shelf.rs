@@ -10,6 +10,7 @@ use std::path::Path;
 use std::sync::Mutex;
 
 use driftcast_format::payload::PayloadSpec;
+use driftcast_format::secret::Secrets;
 use driftcast_format::statement::{Release, ReleaseBody, Trust};
 use driftcast_format::{Bytes, ClassName, Version, sha256};
 use driftcast_store::{locked, sealed};
@@ -281,12 +282,16 @@ impl<'a> Shelf<'a> {
         self.stores.answer_requests(listed, |stored| self.names(stored).then(|| sound_copy(stored))?)
     }
 
-    /// Whether `bytes` are the file `name`. A Merkle cap passes unchecked, since a receiver can do without it.
+    /// Whether `bytes` are the file `name`. A Merkle cap passes unchecked, since a receiver can do without it. So does
+    /// an encrypted bundle, which is checked when it is used.
     fn is_intact(&self, name: &str, bytes: &Bytes) -> bool {
+        let is_secrets = |release: &Release| release.generation().is_some() && name == bundle_name(&release.sha256);
         let mut specs = self.releases.iter().flat_map(|release| release.all_payloads());
         match specs.find(|spec| payload_names(spec)[0] == name) {
             Some(spec) => spec.matches(&sha256(bytes)),
-            None if name.ends_with(BUNDLE) => name == bundle_name(&sha256(bytes)),
+            None if name.ends_with(BUNDLE) => {
+                name == bundle_name(&sha256(bytes)) || self.releases.iter().any(is_secrets)
+            }
             None if name.ends_with(EARLIER) => sealed::unseal(bytes).is_some(),
             None => name.ends_with(CROWN),
         }
@@ -313,7 +318,11 @@ impl build::Shelf for Shelf<'_> {
     }
 
     fn bundle(&self, hash: &[u8; 32]) -> Option<Bytes> {
-        self.or_missing(self.read(&bundle_name(hash), |bytes| sha256(bytes) == *hash))
+        self.or_missing(self.read(&bundle_name(hash), |_| true))
+    }
+
+    fn secrets(&self) -> Secrets {
+        crate::secrets::secrets(self.stores)
     }
 
     fn has_answered(&self) -> bool {

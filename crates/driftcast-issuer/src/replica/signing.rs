@@ -1,7 +1,7 @@
 //! Signing with the online keys: releases, winners that must be signed again, and heartbeats.
 
 use driftcast_format::statement::{
-    HeartbeatBody, Lineage, Listing, Release, ReleaseBody, RootBody, Statement, Trust, Unstamped,
+    HeartbeatBody, Lineage, Listing, Nonce, Release, ReleaseBody, RootBody, Statement, Trust, Unstamped,
 };
 use driftcast_format::{ClassName, MAX_CLASSES, Timestamp, Version};
 
@@ -140,10 +140,10 @@ impl<'a> Repeater<'a> {
                 // Devices would otherwise take it for the operator's word against every revocation under an earlier root.
                 lineage.revoked_before = lineage.revoked_before.or(permit::nothing_revoked(rank.urgent, rank.decision));
             }
-            let lane = self.machine.lane(state);
-            let Some(lowest) = lane.from(rank.version) else { continue };
+            let stripe = self.machine.stripe(state);
+            let Some(lowest) = stripe.from(rank.version) else { continue };
             // The shortcut takes the lower version, so that its holders go on to the winner.
-            let next = lane.from(Version(lowest.0 + 1)).filter(|next| next.epoch() == lowest.epoch());
+            let next = stripe.from(Version(lowest.0 + 1)).filter(|next| next.epoch() == lowest.epoch());
             let shortcut = next
                 .filter(|_| !ledger.trust.upholds(own))
                 .and_then(|_| shortcuts::to_carry(&self.machine.stores, &ledger, entry, own));
@@ -172,7 +172,7 @@ impl<'a> Repeater<'a> {
         old: &Release,
         (version, successor): (Version, Version),
     ) -> Result<Record> {
-        // They are neighbours in one lane, whose period fits a byte.
+        // They are neighbours in one stripe, whose period fits a byte.
         let versions_skipped = (successor.0 - version.0 - 1) as u8;
         let lineage = Lineage { is_superseded: true, versions_skipped, ..old.lineage.clone() };
         let body = ReleaseBody { version, repeats: Some(old.decision()), lineage, ..(**old).clone() };
@@ -190,6 +190,16 @@ pub(crate) fn renewed_ledger(machine: &Machine) -> Result<Ledger> {
 }
 
 pub(crate) fn heartbeat(machine: &Machine, caller: &mut Caller, now: Timestamp) -> Result<Statement> {
+    answering_heartbeat(machine, caller, now, None)
+}
+
+/// The `nonce` must have been heard before the call, since the heartbeat says what was newest after that.
+pub(crate) fn answering_heartbeat(
+    machine: &Machine,
+    caller: &mut Caller,
+    now: Timestamp,
+    nonce: Option<Nonce>,
+) -> Result<Statement> {
     let mut last = None;
     let (ledger, body, key) = roll_call::vouch(machine, caller, now, |now| {
         machine.note(|state| {
@@ -199,8 +209,9 @@ pub(crate) fn heartbeat(machine: &Machine, caller: &mut Caller, now: Timestamp) 
             Ok((Call::of(machine, state, now), draft))
         })
     })?;
-    let sign = if machine.stores.remote.is_some() { Unstamped::shared_heartbeat } else { Unstamped::heartbeat };
-    stamp(sign(&body, &ledger.trust, &key, machine.mtu)?, ledger.trust.root().stamp_bits)
+    let is_shared = machine.stores.remote.is_some();
+    let signed = Unstamped::issuers_heartbeat(&body, is_shared, nonce, &ledger.trust, &key, machine.mtu)?;
+    stamp(signed, ledger.trust.root().stamp_bits)
 }
 
 /// `last` is the draft of an attempt whose write may have been made.

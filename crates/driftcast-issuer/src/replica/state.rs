@@ -21,7 +21,7 @@ use super::suspicion::{self, Suspicions};
 use super::twins::TwinRoots;
 use super::unchecked::Unchecked;
 use crate::files;
-use crate::history::{History, Lanes, Mark, Source, Staged};
+use crate::history::{History, Mark, Source, Staged, Stripes};
 use crate::lists::coverage::Lists;
 
 /// The number under which each of a class's files was saved, by its name without the number.
@@ -72,7 +72,8 @@ pub(crate) struct State {
     /// The versions that each machine may use while it is cut off. Only the shared store gives them out, so they are
     /// not merged.
     #[serde(default, with = "packed")]
-    pub lanes: Lanes,
+    #[serde(rename = "lanes")]
+    pub stripes: Stripes,
     /// A machine of 0.2.0 drops this from a shared store, and the next spare puts it back.
     #[serde(default, with = "packed", skip_serializing_if = "Roll::is_empty")]
     pub roll: Roll,

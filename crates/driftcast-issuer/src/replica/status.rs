@@ -51,6 +51,15 @@ pub struct ClassReport {
     /// Whether it is one of a list's two classes.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_list: bool,
+    /// Whether only devices with a key can read it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_secret: bool,
+    /// Whether it is marked for small devices.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_small: bool,
+    /// Whether it has that mark, and has grown too long for them.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_outgrown_small: bool,
     /// The newest version that this issuer has, if any.
     pub own_version: Option<Version>,
     /// The size of that version's bundle, unless it ended the class.
@@ -178,6 +187,9 @@ pub(crate) fn status(machine: &Machine, ledger: Ledger) -> Result<Status> {
             version,
             retires: ledger.classes.get(class).is_some_and(|verdict| verdict.newest.0.retires()),
             is_list: crate::lists::standing::is_list(&ledger, class),
+            is_secret: crate::secrets::generation_so_far(&ledger, class).is_some(),
+            is_small: own.is_some_and(|own| own.is_small),
+            has_outgrown_small: own.is_some_and(|own| own.is_small && !own.has_small_forms()),
             own_version: own.map(|release| release.version),
             bundle_bytes: own.filter(|release| !release.retires).map(|release| release.len),
             general_bytes: replaced.filter(|release| !release.retires).map(|release| release.len),

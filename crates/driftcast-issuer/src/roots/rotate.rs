@@ -81,6 +81,11 @@ pub(crate) fn propose(
     let release_keys = release_keys::next(&ledger, &twins, change, release.public())?;
     let body = next_root(old, change, release_keys, heartbeat.public(), now)?;
     standing::names(&ledger).try_for_each(|list| lifecycle::refuse_signers(&body, list))?;
+    crate::secrets::check_root(&ledger, &body)?;
+    // Nothing may hold up the revocation of a stolen key.
+    if change.revocation.is_none() {
+        crate::publish::small::check_root(&ledger, &body)?;
+    }
     let mut proposal = Proposal::new(Some(&ledger.trust), body, machine.mtu)?;
     proposal.allow_for(&ledger.state.restores.found);
     if let Some(revocation) = &change.revocation {

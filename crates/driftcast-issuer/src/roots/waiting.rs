@@ -14,7 +14,7 @@ use crate::replica::ledger::Ledger;
 use crate::replica::machine::Machine;
 use crate::replica::state::Announcement;
 use crate::tenure::Tenure;
-use crate::{IssuerError, Result};
+use crate::{Issuer, IssuerError, Result};
 
 /// How a revocation of keys stands that was asked for, and is not in force.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,6 +23,24 @@ pub enum UnmetRevocation {
     Waiting,
     /// Another root has taken its epoch and has not done its work, so it must be proposed again.
     Passed,
+}
+
+impl Issuer {
+    /// Gives up the revocation of keys that this machine has proposed, and tells the other machines of a shared store.
+    pub fn abandon_revocation(&self) -> Result<()> {
+        let (machine, ledger) = (&self.0, &self.0.ledger()?);
+        let had_files = machine.locked(|tenure| {
+            let paths = Vec::from_iter(own_unmet(machine, ledger).map(|(path, _)| path));
+            paths.iter().try_for_each(|path| tenure.remove(path)).map(|()| !paths.is_empty())
+        })?;
+        let given_up = given_up(machine, ledger);
+        announcements::withdraw(machine, &given_up);
+        match announced(machine, ledger) {
+            Some(_) => Err(IssuerError::OthersRevocation),
+            None if had_files || !given_up.is_empty() => Ok(()),
+            None => Err(IssuerError::NoRevocationWaits),
+        }
+    }
 }
 
 /// Tells the other machines of a shared store of a revocation that waits, or of those that were given up for a rotation.

@@ -9,9 +9,9 @@ mod directory;
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use driftcast_format::Bytes;
+pub use driftcast_store::disk::Stamp;
 
 #[cfg(feature = "s3")]
 pub use bucket::Bucket;
@@ -26,17 +26,6 @@ pub struct Head {
     /// What it holds.
     pub bytes: Bytes,
     /// The store's own name for this content, if it has one.
-    pub tag: Option<String>,
-}
-
-/// What a listing says of a file. It changes when the file is written again.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Stamp {
-    /// When it was last written, by the store's clock.
-    pub modified: Option<SystemTime>,
-    /// Its length.
-    pub len: u64,
-    /// The store's own name for its content, if it has one.
     pub tag: Option<String>,
 }
 

@@ -7,18 +7,18 @@ use driftcast_core::statement::Release;
 use driftcast_issuer::{Change, Consent, Issuer};
 use driftcast_store::FakeDisk;
 
-use crate::lanes::join;
+use crate::stripes::join;
 use crate::support::station::Station;
 use crate::support::{Rig, class, noise};
 
-/// The rig has moved to the bucket with one revocation. Each machine has a name, and so a lane.
+/// The rig has moved to the bucket with one revocation. Each machine has a name, and so a stripe.
 fn machines<const N: usize>() -> (Rig, [Issuer; N]) {
     let (rig, buckets) = (Rig::new(1), FakeDisk::new(2));
     rig.publish_urgent("list", &noise(0, 20));
     let [rig, _] = rig.share(&buckets);
     let machines = std::array::from_fn(|number| {
         let machine = join(&rig, &buckets, &format!("machine {number}"));
-        machine.claim_lane().unwrap();
+        machine.claim_stripe().unwrap();
         machine.export().unwrap();
         machine
     });

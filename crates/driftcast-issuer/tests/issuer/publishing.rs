@@ -193,7 +193,9 @@ fn the_trust_file_lists_each_classs_newest_release() {
     rig.publish("list", &v1);
     let newest = [rig.publish("list", &v2), rig.publish("maps", &v1)];
     let text = String::from_utf8(rig.disk.peek(&rig.paths.trust()).unwrap().into()).unwrap();
-    assert_eq!(TrustFile::from_json(&text).unwrap().newest, newest);
+    let mut listed = TrustFile::from_json(&text).unwrap().newest;
+    listed.sort_by_key(|release| release.version);
+    assert_eq!(listed, newest);
 }
 
 #[test]

@@ -86,11 +86,16 @@ impl Rig {
         [first, second]
     }
 
-    /// The machine with a name, and so with a lane of its own in a bucket.
+    /// The machine with a name, and so with a stripe of its own in a bucket.
     pub fn named(self, name: &str) -> Self {
         let named = Self { issuer: self.issuer.clone().on_machine(name), ..self };
-        named.issuer.claim_lane().unwrap();
+        named.issuer.claim_stripe().unwrap();
         named
+    }
+
+    /// The machine, whose publications and new lists are secret.
+    pub fn secretly(self) -> Self {
+        Self { issuer: self.issuer.clone().secretly(), ..self }
     }
 
     fn beside(&self, disk: FakeDisk, issuer: Issuer) -> Self {

@@ -16,7 +16,7 @@ pub struct Station {
     pub paths: Paths,
     pub node: Node,
     pub now: Now,
-    store: Store,
+    pub store: Store,
 }
 
 /// One way to meet.

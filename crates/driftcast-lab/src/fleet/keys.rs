@@ -22,6 +22,7 @@ pub fn daemons(scenario: &Scenario) -> Result<BTreeSet<DeviceId>> {
 /// Refuses what cannot run, and returns a sentence for each key that is not followed exactly.
 pub fn check(scenario: &Scenario, speed: f64) -> Result<Vec<String>> {
     ensure!(daemons(scenario)?.is_empty() || speed == 1.0, "real daemons keep real time, so --speed must be 1");
+    ensure!(scenario.lists.is_empty(), "only the simulator runs a scenario that has a list");
     let mut notes = Vec::new();
     for link in &scenario.links {
         let (name, mtu) = (&link.name, link.mtu);

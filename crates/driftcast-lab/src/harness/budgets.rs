@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use driftcast_core::budget::{Meter, Saved};
+use driftcast_core::budget::{Meter, Overdraft, Saved};
 use driftcast_core::node::Traffic;
 use driftcast_core::{Now, Uptime};
 
@@ -31,9 +31,11 @@ impl Budgets {
             let link = &scenario.links[port.link];
             let mut meter =
                 Meter::new(link.budget_bytes_per_day?, link.mtu + link.frame_overhead, Saved::default(), at(0));
-            if port.peer.is_some() {
-                meter.allow_advances();
-            }
+            meter.allow(match (&link.senders, port.peer) {
+                (Some(senders), _) if senders.len() == 1 => Overdraft::Nothing,
+                (_, Some(_)) => Overdraft::Short,
+                (_, None) => Overdraft::News,
+            });
             Some((port.link, Account { meter, frame_overhead: link.frame_overhead }))
         };
         let accounts: BTreeMap<_, _> = ports.iter().filter_map(account).collect();

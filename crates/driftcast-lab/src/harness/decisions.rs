@@ -26,7 +26,8 @@ impl Operator<'_> {
         let (bytes, about) = (self.scenario.read_bundle(bundle)?, &self.scenario.bundles[bundle]);
         let (class, hash) = (about.class.parse()?, sha256(&bytes));
         let refusal = |message: String| Ok(vec![EventKind::Refused { bundle, promotion, message }]);
-        let decide = |content| self.decide(&class, content, about.urgent);
+        let issuer = super::secrets::before_bundle(self.scenario, self.issuer, bundle, self.now)?;
+        let decide = |content| Operator { issuer: &issuer, ..*self }.decide(&class, content, about.urgent);
         let made = match about.stages().get(promotion).map(|stage| stage.audience.clone()) {
             Some(audience) if promotion == 0 => {
                 let not_before = about.not_before_us().map(|date_us| self.date(date_us));
@@ -47,6 +48,8 @@ impl Operator<'_> {
             made => made?,
         };
         Ok(release_events(&made.release, |class, version, sha256| match promotion {
+            // A secret release has a keyed hash, and the referee compares the files of devices with the bundle's own.
+            0 if made.release.secret.is_some() => EventKind::Published { bundle, class, version, sha256: Digest(hash) },
             0 => EventKind::Published { bundle, class, version, sha256 },
             _ => EventKind::Promoted { bundle, promotion: Some(promotion), class, version, sha256 },
         }))

@@ -7,11 +7,13 @@ use std::sync::Arc;
 use anyhow::Result;
 use driftcast_core::node::{self, LinkId, Node};
 use driftcast_core::parcel::Parcel;
+use driftcast_core::secret::KEY_CLASS;
 use driftcast_core::wire::{self, Part};
 use driftcast_core::{ClassName, Version, lab};
 use driftcast_issuer::Heard;
 use driftcast_store::Store;
 
+use super::asker::Asker;
 use super::budgets::Budgets;
 use super::carrying::Carrying;
 use super::clocks::Clocks;
@@ -24,7 +26,7 @@ use super::task::{Product, Work};
 use super::trace::describe;
 use super::{Drive, Finished, NEVER, Setup, Task};
 use crate::record::{Digest, Event, EventKind, Totals};
-use crate::scenario::{DeviceId, seconds};
+use crate::scenario::{DeviceId, List, seconds};
 use crate::schedule::{Itinerary, Port};
 
 /// A beacon that is made stands for one part in this many of those that are left until the next contact. So the last ones
@@ -64,6 +66,8 @@ pub(super) struct Program {
     /// By port.
     pub links: Vec<LinkId>,
     pub carrying: Carrying,
+    /// One for each list that the device takes.
+    pub askers: Vec<Asker>,
 }
 
 impl Device {
@@ -79,7 +83,7 @@ impl Device {
             frozen: None,
             holds: 1,
             life: 0,
-            publisher: (id == DeviceId::ISSUER).then(|| Box::new(Publisher::new(&setup.scenario))),
+            publisher: (id == DeviceId::ISSUER).then(|| Box::new(Publisher::new(&setup))),
             tally: Tally::new(itinerary.ports.len()),
             earlier: Totals::default(),
             floods: Floods::new(&itinerary.floods),
@@ -269,7 +273,14 @@ impl Device {
             {
                 publisher.note_news();
             }
+            if self.note_list_news(now_us, &event) {
+                continue;
+            }
             match event {
+                // The referee knows only the scenario's classes.
+                node::Event::Activated { class, .. } | node::Event::Withdrawn { class }
+                    if class.as_str() == KEY_CLASS => {}
+                node::Event::Learned { release } if release.is_keys() => {}
                 node::Event::Activated { class, version } => {
                     // A missing file has the hash of nothing, which no referee accepts.
                     let sha256 = self.active_digest(&class).unwrap_or(Digest([0; 32]));
@@ -289,6 +300,30 @@ impl Device {
                 node::Event::Rotated { epoch } => self.trace(now_us, || format!("learned epoch {epoch}")),
             }
         }
+    }
+
+    /// Says whether the event is about a list. The record has only the device's answers for those.
+    fn note_list_news(&mut self, now_us: u64, event: &node::Event) -> bool {
+        let (part, urgent) = match event {
+            node::Event::Learned { release } => (&release.class, release.urgent),
+            node::Event::Activated { class, .. } | node::Event::Withdrawn { class } => (class, Version::NONE),
+            _ => return false,
+        };
+        let is_its = |list: &List| list.class == *part || Some(&list.class) == part.list_of().as_ref();
+        let Some(number) = self.setup.scenario.lists.iter().position(is_its) else { return false };
+        let mut askers = self.program.iter_mut().flat_map(|program| &mut program.askers);
+        if let Some(asker) = askers.find(|asker| asker.number == number) {
+            asker.heard_urgent = asker.heard_urgent.max(part.list_of().map_or(Version::NONE, |_| urgent));
+            self.record_answers(now_us);
+        }
+        true
+    }
+
+    pub(super) fn record_answers(&mut self, now_us: u64) {
+        let Some(program) = self.program.as_mut().filter(|program| !program.askers.is_empty()) else { return };
+        let (status, lists) = (program.node.status(self.clocks.now(now_us)), &self.setup.scenario.lists);
+        let ask = |asker: &mut Asker| asker.ask(&lists[asker.number], &status, &*self.home.drive);
+        Vec::from_iter(program.askers.iter_mut().map(ask)).into_iter().for_each(|event| self.record(now_us, event));
     }
 
     /// The hash of what a program on the device would read.

@@ -32,8 +32,9 @@ impl Goal {
         // A rotation changes versions, and some faults take them away again.
         let may_lose =
             !scenario.spec.rotations.is_empty() || scenario.spec.faults.iter().any(|it| it.action.loses_data());
-        // A rollout has no one last version that every device must reach.
-        let until_us = if may_lose || scenario.has_rollouts() { scenario.duration_us } else { until_us };
+        // A rollout has no one last version that every device must reach, and nor has a list.
+        let has_no_end = scenario.has_rollouts() || !scenario.lists.is_empty();
+        let until_us = if may_lose || has_no_end { scenario.duration_us } else { until_us };
         Self(Mutex::new(Progress { last_versions: BTreeMap::new(), lacking, until_us }))
     }
 

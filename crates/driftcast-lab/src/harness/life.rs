@@ -6,10 +6,12 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use driftcast_core::lab;
 use driftcast_core::node::Node;
+use driftcast_core::storage::Storage;
 use driftcast_issuer::Issuer;
 use driftcast_store::{Store, settle};
 
 use super::Device;
+use super::asker::Asker;
 use super::carrying::Carrying;
 use super::device::Program;
 use super::script::Step;
@@ -115,8 +117,9 @@ impl Device {
         let (mut active, mut node_agrees) = (BTreeMap::new(), true);
         for class in &self.setup.classes {
             let (report, digest) = (status.classes.get(class), self.active_digest(class));
-            node_agrees &=
-                report.and_then(|report| report.sha256.clone()) == digest.map(|digest| hex::encode(digest.0));
+            let cipher = report.and_then(|report| report.cipher(class, &program.store.secrets())).unwrap_or_default();
+            node_agrees &= report.and_then(|report| report.sha256.clone())
+                == digest.map(|digest| hex::encode(cipher.hash(digest.0)));
             // A file that the node does not own up to has no version, and the referee will say so.
             let version = report.and_then(|report| report.version).unwrap_or_default().0;
             active.extend(digest.map(|sha256| (class.to_string(), Held { version, sha256 })));
@@ -191,6 +194,7 @@ impl Device {
 
     fn open(&mut self, now_us: u64) -> Result<Box<Program>> {
         let (setup, config) = (&self.setup, self.setup.node_config(self.id));
+        super::secrets::give_key(&setup.scenario, self.id, &*self.home.drive.disk(), &self.home.paths)?;
         let (store, mut recovered) = lab::with(&setup.memo, || {
             Store::open(self.home.drive.disk(), &self.home.paths, &setup.trust, config.storage_cap_bytes)
         })?;
@@ -204,10 +208,14 @@ impl Device {
         if setup.scenario.group(self.id).is_some_and(|group| group.kind == crate::scenario::Kind::Roadside) {
             node.start_counting(self.clocks.now(now_us));
         }
-        Ok(Box::new(Program { node, store: Arc::new(store), links: Vec::new(), carrying: Carrying::default() }))
+        let taken =
+            setup.scenario.lists.iter().enumerate().filter(|it| setup.scenario.takes(self.id, it.1.class.as_str()));
+        let askers = taken.map(|(number, list)| Asker::new(number, list)).collect();
+        Ok(Box::new(Program { node, store: Arc::new(store), links: Vec::new(), carrying: Carrying::default(), askers }))
     }
 
     fn record_status(&mut self, now_us: u64) {
+        self.record_answers(now_us);
         let Some(program) = &self.program else { return };
         let (status, setup) = (program.node.status(self.clocks.now(now_us)), self.setup.clone());
         for class in

@@ -3,9 +3,11 @@
 //!
 //! It has no clock, thread or network. The simulator and the real fleet both drive it.
 
+mod asker;
 mod attacker;
 mod budgets;
 mod carrying;
+mod clerk;
 mod clocks;
 mod decisions;
 mod device;
@@ -18,6 +20,7 @@ mod life;
 mod publisher;
 mod rotation;
 mod script;
+mod secrets;
 mod setup;
 mod tally;
 mod task;

@@ -1,7 +1,7 @@
 //! The issuer's side of the harness: the operator who publishes and rotates on schedule, and the feed to the issuer's node.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
 use driftcast_core::node::Node;
@@ -11,10 +11,12 @@ use driftcast_core::{Now, Timestamp};
 use driftcast_issuer::{Feed, Heard, Issuer, IssuerError};
 use driftcast_store::Disk;
 
+use super::clerk::{Clerk, Next};
 use super::clocks::Clocks;
 use super::decisions::Operator;
 use super::rotation::{renewals, rotate, steal};
-use super::{Drive, NEVER, TaskKind};
+use super::{Drive, NEVER, Setup, TaskKind};
+use crate::locked;
 use crate::record::EventKind;
 use crate::scenario::{DeviceId, SECOND_US, Scenario, micros};
 
@@ -33,6 +35,9 @@ pub(super) struct Publisher {
     has_dates: bool,
     /// When the issuer next looks for scheduled releases that are due, by its own clock.
     next_date: Option<Timestamp>,
+    clerk: Arc<Mutex<Clerk>>,
+    /// `None` if the scenario has no list.
+    clerks_next: Option<Next>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -69,6 +74,8 @@ pub(super) struct Errand {
     origin_unix_ms: i64,
     began_us: u64,
     next_date: Option<Timestamp>,
+    /// Set if it has work.
+    clerk: Option<Arc<Mutex<Clerk>>>,
 }
 
 pub(super) struct Outcome {
@@ -78,6 +85,7 @@ pub(super) struct Outcome {
     pub renewals: Vec<EventKind>,
     is_order_done: bool,
     next_date: Option<Timestamp>,
+    clerks_next: Option<Next>,
     /// For the issuer's node.
     pub parcel: Result<Option<Parcel>>,
 }
@@ -92,7 +100,7 @@ fn date<'a>(orders: impl IntoIterator<Item = &'a mut Order>) {
 }
 
 impl Publisher {
-    pub fn new(scenario: &Scenario) -> Self {
+    pub fn new(Setup { scenario, list_states, .. }: &Setup) -> Self {
         let lives = scenario.lives(DeviceId::ISSUER);
         let bundles = scenario.bundles.iter().enumerate().flat_map(|(bundle, listed)| {
             let times = [listed.at_us].into_iter().chain(listed.stages().iter().skip(1).map(|stage| Some(stage.at_us)));
@@ -119,6 +127,8 @@ impl Publisher {
             retry_at_us: 0,
             has_dates,
             next_date: None,
+            clerk: Arc::new(Clerk::new(list_states.clone()).into()),
+            clerks_next: (!scenario.lists.is_empty()).then(Next::default),
         }
     }
 
@@ -135,6 +145,8 @@ impl Publisher {
 
     pub fn start(&mut self, issuer: Issuer) {
         (self.feed, self.has_news, self.busy) = (Some(Arc::new(Feed::new(issuer))), true, false);
+        locked(&self.clerk).forget();
+        self.clerks_next = self.clerks_next.map(|_| Next::default());
         self.review_dates();
     }
 
@@ -156,7 +168,8 @@ impl Publisher {
         let order_us = self.orders.front().map_or(NEVER, |order| order.asked_us);
         let feed_us = if self.has_news { 0 } else { clocks.scenario_us(feed.due_at()) };
         let date_us = self.next_date.map_or(NEVER, |date| clocks.reads_us(date));
-        order_us.min(feed_us).min(date_us).max(self.retry_at_us)
+        let clerk_us = self.clerks_next.map_or(NEVER, |next| next.at_us);
+        order_us.min(feed_us).min(date_us).min(clerk_us).max(self.retry_at_us)
     }
 
     pub fn errand(&mut self, clocks: &Clocks, now_us: u64, node: &Node, drive: &dyn Drive) -> Option<Errand> {
@@ -166,8 +179,10 @@ impl Publisher {
         let dated = |order: &Order| (*order, Timestamp::from_unix_ms(clocks.now(order.dated_us).wall_ms));
         let order = self.orders.front().filter(|order| order.asked_us <= now_us).map(dated);
         let has_date = self.next_date.is_some_and(|date| clocks.reads_us(date) <= now_us);
-        let kind = match (order, std::mem::take(&mut self.has_news) || has_date) {
+        let clerks = self.clerks_next.filter(|next| next.at_us <= now_us && order.is_none());
+        let kind = match (order, std::mem::take(&mut self.has_news) || has_date || clerks.is_some()) {
             (Some(_), _) => TaskKind::Publish,
+            _ if clerks.is_some_and(|next| next.signs) => TaskKind::Publish,
             (None, true) => TaskKind::Confer,
             (None, false) => TaskKind::Heartbeat,
         };
@@ -182,12 +197,14 @@ impl Publisher {
             origin_unix_ms: clocks.origin_unix_ms,
             began_us: now_us,
             next_date: self.next_date,
+            clerk: clerks.map(|_| self.clerk.clone()),
         })
     }
 
     pub fn finish(&mut self, now_us: u64, outcome: &Outcome) {
         self.busy = false;
         self.next_date = outcome.next_date;
+        self.clerks_next = outcome.clerks_next.or(self.clerks_next);
         if outcome.is_order_done {
             self.orders.pop_front();
             self.review_dates();
@@ -213,8 +230,13 @@ impl Errand {
         let (mut events, mut is_order_done, mut next_date) = (Vec::new(), false, self.next_date);
         let now = self.order.map_or(Timestamp::from_unix_ms(self.now.wall_ms), |(_, dated)| dated);
         let operator = Operator { scenario, issuer: self.feed.issuer(), origin_unix_ms: self.origin_unix_ms, now };
+        let mut clerks_next = None;
         let mut attempt = || {
             self.feed.hear(&self.heard)?;
+            if let Some(clerk) = &self.clerk {
+                let time = (self.began_us, self.now);
+                clerks_next = Some(locked(clerk).work(scenario, self.feed.issuer(), time, &mut events)?);
+            }
             if next_date.is_some_and(|date| date <= now) {
                 next_date = operator.sign_due(&mut events)?;
             }
@@ -230,7 +252,7 @@ impl Errand {
         let parcel = attempt();
         let renewals = parcel.iter().flatten().flat_map(|it| renewals(self.trust.clone(), it)).collect();
         let asked_us = self.order.map_or(self.began_us, |(order, _)| order.asked_us);
-        Outcome { events: (asked_us, events), renewals, is_order_done, next_date, parcel }
+        Outcome { events: (asked_us, events), renewals, is_order_done, next_date, clerks_next, parcel }
     }
 
     /// Returns a thief's parcel, which the issuer's node is the first to hear.

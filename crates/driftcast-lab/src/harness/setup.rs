@@ -10,8 +10,10 @@ use driftcast_core::parcel::Parcel;
 use driftcast_core::statement::Trust;
 use driftcast_core::{ClassName, MIN_MTU, Timestamp};
 use driftcast_issuer::Issuer;
+use driftcast_issuer::lists::Seen;
 use driftcast_store::FakeDisk;
 
+use super::clerk::Clerk;
 use super::decisions::Operator;
 use super::home::{Tree, issuer_paths, read_tree};
 use super::{FakeDrive, Goal, Knowledge};
@@ -37,10 +39,12 @@ pub struct Setup {
     pub trace: Option<DeviceId>,
     /// The releases that are on every device before the run starts.
     pub(crate) preinstall: Parcel,
-    /// Their `published` events.
+    /// Their `published` events, and the lists' rounds before the run.
     pub(super) preinstalled: Vec<EventKind>,
     /// The issuer's files at the start.
     pub(crate) issuer_files: Tree,
+    /// As [`Clerk::states`], at the start.
+    pub(super) list_states: Vec<Vec<Seen>>,
     /// Each class that has a bundle.
     pub(super) classes: Vec<ClassName>,
 }
@@ -59,9 +63,12 @@ impl Setup {
         let (mtu, stamp_bits) = (scenario.smallest_mtu().unwrap_or(MIN_MTU), scenario.stamp_bits);
         let choices = driftcast_issuer::Setup { mtu, stamp_bits, ..Default::default() };
         let origin = Timestamp::from_unix_ms(origin_unix_ms);
+        let first = Timestamp::from_unix_ms(origin_unix_ms + Clerk::first_us(&scenario) / 1000);
         let mut entropy = || std::array::from_fn(|_| rng.u8(..));
-        let issuer = Issuer::init(Arc::new(disk.clone()), &issuer_paths(root), &choices, origin, &mut entropy)?;
+        let begun = super::secrets::begun_at(&scenario, first);
+        let issuer = Issuer::init(Arc::new(disk.clone()), &issuer_paths(root), &choices, begun, &mut entropy)?;
 
+        super::secrets::begin(&scenario, &issuer, begun)?;
         let trust = issuer.trust()?;
         let mut arsenal = Arsenal::with_stamped_forgeries(&trust, scenario.spec.stamped_forgeries.unwrap_or(0));
         let (mut preinstall, mut preinstalled) = (Parcel::default(), Vec::new());
@@ -75,6 +82,12 @@ impl Setup {
             preinstalled.extend(operator.publish(index, 0).with_context(|| format!("bundle {index}"))?);
             preinstall = issuer.export()?;
             arsenal = arsenal.with(&preinstall);
+        }
+        let mut clerk = Clerk::make_lists(&scenario, &issuer, first, &mut preinstalled)?;
+        if !scenario.lists.is_empty() {
+            preinstall = issuer.export()?;
+            clerk.catch_up(&scenario, &issuer, origin_unix_ms, &mut preinstalled)?;
+            arsenal = arsenal.with(&preinstall).with(&issuer.export()?);
         }
         for payload in &mut preinstall.payloads {
             payload.bytes = memo.share(payload.bytes.clone());
@@ -92,13 +105,15 @@ impl Setup {
             preinstall,
             preinstalled,
             issuer_files,
+            list_states: clerk.states,
             classes,
         })
     }
 
     pub(super) fn node_config(&self, device: DeviceId) -> Profile {
         let Some(group) = self.scenario.group(device) else { return driftcast_issuer::relay_config().into() };
-        let taken = self.classes.iter().filter(|class| self.scenario.takes(device, class.as_str()));
+        let lists = self.scenario.lists.iter().map(|list| &list.class);
+        let taken = self.classes.iter().chain(lists).filter(|class| self.scenario.takes(device, class.as_str()));
         let classes = group.classes.as_ref().map(|_| taken.cloned().collect());
         let (draw, groups) = (self.scenario.draw(device), group.member_of.clone());
         Profile {

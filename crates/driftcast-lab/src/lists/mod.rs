@@ -2,7 +2,7 @@
 
 mod days;
 mod explore;
-mod oracle;
+pub(crate) mod oracle;
 mod station;
 mod world;
 

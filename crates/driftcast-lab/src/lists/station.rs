@@ -68,7 +68,7 @@ impl Station {
     pub fn reader(&mut self, list: &ClassName, at_us: u64) -> Option<&ListReader> {
         let Running { node, reader, .. } = self.running.as_mut()?;
         let reader = reader.get_or_insert_with(|| ListReader::new(list));
-        reader.follow(&node.status(now(at_us)), |class| self.disk.open(&self.paths.active(class)));
+        reader.follow(&node.status(now(at_us)), &Default::default(), |class| self.disk.open(&self.paths.active(class)));
         Some(reader)
     }
 }

@@ -10,7 +10,7 @@ use super::STAMPED_STOCK;
 use super::link::{Access, Link};
 use super::{
     Action, Behaviour, Bundle, BundleSpec, DEFAULT_STAMP_BITS, DEFAULT_SYNC_US, DeviceId, Fault, FaultSpec, Files,
-    Group, GroupSpec, HostileSpec, Kind, LinkSpec, MAX_DEVICES, Rollout, Roster, Scenario, Spec, micros, share,
+    Group, GroupSpec, HostileSpec, Kind, LinkSpec, List, MAX_DEVICES, Rollout, Roster, Scenario, Spec, micros, share,
 };
 
 const MTU_RANGE: std::ops::RangeInclusive<usize> = 200..=65_000;
@@ -23,13 +23,13 @@ const MAX_SYNC_MS: u64 = 3_600_000;
 
 /// The place in the file that is being checked.
 #[derive(Debug)]
-pub(super) enum Place {
+pub(super) enum Location {
     Key(&'static str),
     Table(&'static str, usize),
     Link(String),
 }
 
-impl Place {
+impl Location {
     /// Describes the place, with its line if `text` is the file that it came from.
     pub(super) fn describe(&self, text: Option<&str>) -> String {
         let line = text.and_then(|text| Some(text[..self.offset(text)?].matches('\n').count() + 1));
@@ -53,15 +53,15 @@ impl Place {
 }
 
 /// Checks all but the contacts, which are checked as they are read. On failure `place` says where.
-pub(super) fn check(spec: Spec, files: Files, place: &mut Place) -> Result<Scenario> {
-    *place = Place::Key("duration_s");
+pub(super) fn check(spec: Spec, files: Files, place: &mut Location) -> Result<Scenario> {
+    *place = Location::Key("duration_s");
     let duration_us = micros(spec.duration_s)?;
     ensure!(duration_us > 0, "the run must last longer than 0 s");
-    *place = Place::Key("stamp_bits");
+    *place = Location::Key("stamp_bits");
     let has_stock = spec.hostile.iter().any(|table| table.behaviour == Behaviour::ForgeStamped);
     let stamp_bits = spec.stamp_bits.unwrap_or(if has_stock { STOCK_STAMP_BITS } else { DEFAULT_STAMP_BITS });
     ensure!(stamp_bits <= MAX_STAMP_BITS, "at most {MAX_STAMP_BITS} bits are allowed");
-    *place = Place::Key("stamped_forgeries");
+    *place = Location::Key("stamped_forgeries");
     let stock = u64::from(spec.stamped_forgeries.unwrap_or(0).max(if has_stock { STAMPED_STOCK } else { 0 }));
     ensure!(stock <= 1_000_000, "at most a million are allowed");
     ensure!(stock << stamp_bits <= 1 << 32, "minting them would take over 2^32 hashes; lower stamp_bits");
@@ -74,35 +74,46 @@ pub(super) fn check(spec: Spec, files: Files, place: &mut Place) -> Result<Scena
         groups: Vec::new(),
         links: Vec::new(),
         bundles: Vec::new(),
+        lists: Vec::new(),
         unknown_keys: Vec::new(),
         hostile_tables: BTreeMap::new(),
         faults: BTreeMap::new(),
         files,
     };
     for (i, bundle) in spec.bundles.iter().enumerate() {
-        *place = Place::Table("bundles", i);
+        *place = Location::Table("bundles", i);
         add_bundle(&mut scenario, bundle)?;
     }
     for (i, group) in spec.devices.iter().enumerate() {
-        *place = Place::Table("devices", i);
+        *place = Location::Table("devices", i);
         add_group(&mut scenario, group)?;
     }
     for (name, link) in &spec.links {
-        *place = Place::Link(name.clone());
+        *place = Location::Link(name.clone());
         scenario.links.push(check_link(&scenario.roster, name, link)?);
     }
     for (i, hostile) in spec.hostile.iter().enumerate() {
-        *place = Place::Table("hostile", i);
+        *place = Location::Table("hostile", i);
         add_hostile(&mut scenario, i, hostile)?;
     }
     for (i, fault) in spec.faults.iter().enumerate() {
-        *place = Place::Table("faults", i);
+        *place = Location::Table("faults", i);
         add_fault(&mut scenario, fault)?;
     }
+    let is_plain =
+        spec.rotations.is_empty() && !scenario.has_rollouts() && spec.fleet.is_empty() && spec.lists.is_empty();
+    ensure!(
+        is_plain || spec.secret.is_none(),
+        "a scenario with `secret` has no rotation, rollout, list or real daemon"
+    );
     for (i, rotation) in spec.rotations.iter().enumerate() {
-        *place = Place::Table("rotations", i);
+        *place = Location::Table("rotations", i);
         let at_us = micros(rotation.at_s)?;
         ensure!(rotation.stolen_s.map(micros).transpose()? < Some(at_us), "stolen_s must be earlier than at_s");
+    }
+    for (i, list) in spec.lists.iter().enumerate() {
+        *place = Location::Table("lists", i);
+        scenario.lists.push(List::read(&scenario, list)?);
     }
     Ok(scenario)
 }

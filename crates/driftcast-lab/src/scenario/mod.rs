@@ -6,6 +6,7 @@
 mod check;
 mod contacts;
 pub mod link;
+mod list;
 mod rollout;
 mod roster;
 mod spec;
@@ -22,14 +23,15 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use driftcast_core::statement::{Draw, GroupName};
 
-use self::check::{Place, check};
+use self::check::{Location, check};
 pub use self::contacts::{CONTACTS_HEADER, ChannelId, Contact, Contacts, Row};
 use self::link::Link;
+pub use self::list::{List, ListChange};
 pub use self::rollout::{Rollout, Stage};
 pub use self::roster::{DeviceId, Roster};
 pub use self::spec::{
-    Action, Behaviour, BundleSpec, FaultSpec, FleetSpec, GroupSpec, HostileSpec, Kind, LinkSpec, PromotionSpec,
-    RotationSpec, Spec,
+    Action, Behaviour, BundleSpec, FaultSpec, FleetSpec, GroupSpec, HostileSpec, Kind, LinkSpec, ListSpec,
+    PromotionSpec, RotationSpec, Spec,
 };
 
 pub const SECOND_US: u64 = 1_000_000;
@@ -51,6 +53,7 @@ pub struct Scenario {
     /// In order of name.
     pub links: Vec<Link>,
     pub bundles: Vec<Bundle>,
+    pub lists: Vec<List>,
     /// Keys in the file that this version does not know. They may be newer than it, or misspelt.
     pub unknown_keys: Vec<String>,
     hostile_tables: BTreeMap<DeviceId, Vec<usize>>,
@@ -128,7 +131,7 @@ impl Scenario {
             spec.name = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
         }
         let files = Files::Folder(path.parent().unwrap_or(Path::new("")).to_owned());
-        let mut place = Place::Key("name");
+        let mut place = Location::Key("name");
         let scenario =
             check(spec, files, &mut place).with_context(|| format!("{name}, {}", place.describe(Some(&text))))?;
         Ok(Self { unknown_keys, ..scenario })
@@ -143,7 +146,7 @@ impl Scenario {
 
     /// A scenario that touches no disk. `files` holds the contacts and bundles under the names that `spec` uses.
     pub fn in_memory(spec: Spec, files: BTreeMap<String, Bytes>) -> Result<Self> {
-        let mut place = Place::Key("name");
+        let mut place = Location::Key("name");
         check(spec, Files::Memory(files), &mut place).with_context(|| place.describe(None))
     }
 
@@ -156,7 +159,8 @@ impl Scenario {
     /// Writes `scenario.toml` and the files that it names into a folder, and returns the first one's path.
     pub fn save(&self, folder: &Path) -> Result<PathBuf> {
         let bundles = self.spec.bundles.iter().map(|bundle| &bundle.file);
-        for name in bundles.chain([&self.spec.contacts]) {
+        let lists = self.spec.lists.iter().flat_map(|list| [&list.file, &list.changes]);
+        for name in bundles.chain(lists).chain([&self.spec.contacts]) {
             let stays_inside = Path::new(name).components().all(|part| matches!(part, Component::Normal(_)));
             ensure!(stays_inside, "cannot save {name:?}: it would land outside {}", folder.display());
             let path = folder.join(name);

@@ -24,23 +24,39 @@ pub struct Spec {
     pub stamped_forgeries: Option<u32>,
     pub devices: Vec<GroupSpec>,
     pub links: BTreeMap<String, LinkSpec>,
+    #[serde(default)]
     pub bundles: Vec<BundleSpec>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lists: Vec<ListSpec>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub hostile: Vec<HostileSpec>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub faults: Vec<FaultSpec>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub rotations: Vec<RotationSpec>,
+    /// Set if every class is secret, and every device has a key.
+    pub secret: Option<SecretSpec>,
     /// Read only by the real fleet.
     #[serde(default, skip_serializing_if = "FleetSpec::is_empty")]
     pub fleet: FleetSpec,
+}
+
+/// How many devices are evicted. They are not in the run, and their serials are random.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct SecretSpec {
+    /// Before the run.
+    pub evicted: u32,
+    /// Just before each urgent bundle.
+    pub evicted_before_urgent: u32,
 }
 
 impl Spec {
     /// Lets the file be written to another folder than that of `source`, which it was read from.
     pub fn make_paths_absolute(&mut self, source: &Path) -> Result<()> {
         let source = std::path::absolute(source)?;
-        for file in self.bundles.iter_mut().map(|bundle| &mut bundle.file).chain([&mut self.contacts]) {
+        let lists = self.lists.iter_mut().flat_map(|list| [&mut list.file, &mut list.changes]);
+        for file in self.bundles.iter_mut().map(|bundle| &mut bundle.file).chain(lists).chain([&mut self.contacts]) {
             *file = source.with_file_name(&file).to_str().context("the scenario's path is not UTF-8")?.to_owned();
         }
         Ok(())
@@ -61,7 +77,7 @@ pub struct FleetSpec {
 }
 
 impl FleetSpec {
-    fn is_empty(&self) -> bool {
+    pub(super) fn is_empty(&self) -> bool {
         *self == Self::default()
     }
 }
@@ -152,6 +168,15 @@ pub struct BundleSpec {
     /// Oldest first, and none after the class's next bundle, which ends the rollout.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub promotions: Vec<PromotionSpec>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ListSpec {
+    pub class: String,
+    /// The ids that every device has at the start, one to a line.
+    pub file: String,
+    /// A CSV file with a row for each change.
+    pub changes: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use rayon::prelude::*;
 use super::hearing::Sources;
 use super::ledger::{Class, Ledger, Reported};
 use super::rollouts::Watch;
-use super::world::{Place, World};
+use super::world::{Signing, World};
 use super::{EARLY_SLACK, Findings, LATE_SLACK, NEVER, Promise, SECOND, Time, seconds};
 use crate::record::Digest;
 use crate::scenario::{Action, DeviceId, Fault};
@@ -22,12 +22,12 @@ pub(super) struct Sighting {
     pub time: Time,
     pub bundle: usize,
     /// Of the statement. A general release's is that of a later bundle.
-    pub place: Place,
+    pub place: Signing,
 }
 
 impl Sighting {
     pub fn new(time: Time, bundle: usize) -> Self {
-        Self { time, bundle, place: Place::of(bundle) }
+        Self { time, bundle, place: Signing::of(bundle) }
     }
 }
 

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use driftcast_core::Version;
 
 use super::rollouts::{Part, Role, Rollouts};
-use super::world::{Place, World};
+use super::world::{Signing, World};
 use super::{EARLY_SLACK, Findings, LATE_SLACK, Promise, Time, seconds};
 use crate::record::{Digest, Event, EventKind, Totals};
 use crate::scenario::{DeviceId, micros};
@@ -109,8 +109,8 @@ impl Ledger {
     }
 
     /// The place of the statement that has a release of this bundle.
-    pub fn place(&self, release: (Class, u64), bundle: usize) -> Place {
-        self.rollouts.parts.get(&release).map_or(Place::of(bundle), |part| part.place)
+    pub fn place(&self, release: (Class, u64), bundle: usize) -> Signing {
+        self.rollouts.parts.get(&release).map_or(Signing::of(bundle), |part| part.place)
     }
 
     /// A rotation may sign again only the last bundle before it, and below that the last urgent one. Any other would take the
@@ -158,7 +158,8 @@ impl Ledger {
         for (index, bundle) in world.scenario.bundles.iter().enumerate() {
             if let Some(&(_, version)) = self.published.get(&index) {
                 versions.entry(&bundle.class).or_default().push(version);
-            } else if world.bundles[index].due < world.duration && !self.rollouts.given_up.contains(&Place::of(index)) {
+            } else if world.bundles[index].due < world.duration && !self.rollouts.given_up.contains(&Signing::of(index))
+            {
                 findings.fail(Promise::Record, format!("bundle {index} has no published event"));
             }
         }
@@ -192,7 +193,7 @@ impl Ledger {
                 let class = self.class(&listed.class);
                 self.releases.entry((class, version)).or_insert(bundle);
                 if listed.rollout.is_some() {
-                    let part = Part { place: Place::of(bundle), signed: time, due: facts.due, role: Role::Plain };
+                    let part = Part { place: Signing::of(bundle), signed: time, due: facts.due, role: Role::Plain };
                     self.rollouts.parts.entry((class, version)).or_insert(part);
                 }
             }

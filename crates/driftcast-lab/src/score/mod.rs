@@ -9,6 +9,7 @@ mod flood;
 mod hearing;
 mod ideal;
 mod ledger;
+mod lists;
 mod outcome;
 mod rollouts;
 mod stays;
@@ -30,9 +31,9 @@ use self::audit::Conduct;
 use self::ledger::Ledger;
 pub use self::outcome::Outcome;
 use self::summary::Findings;
-pub use self::summary::{Groups, Percentile, Promise, ReleaseScores, Scores, StageTerms, Summary, Verdict};
+pub use self::summary::{Groups, ListScores, Percentile, Promise, ReleaseScores, Scores, StageTerms, Summary, Verdict};
 pub use self::traffic::DailyBytes;
-use self::world::{Place, World};
+use self::world::{Signing, World};
 use crate::record::{self, Event, RECORD_FILE, Totals};
 use crate::scenario::{DeviceId, Scenario};
 
@@ -115,6 +116,8 @@ fn judge_beside(
     ideal: Option<&[Conduct]>,
 ) -> Result<Judgement> {
     let (scenario, mut findings) = (world.scenario, Findings::default());
+    let mut stories = Vec::from_iter(scenario.lists.iter().map(|_| lists::Story::default()));
+    let events = events.into_iter().filter_map(|it| it.and_then(|it| lists::take(world, &mut stories, it)).transpose());
     let ledger = Ledger::read(world, events, &mut findings)?;
     ledger.check_publications(world, &mut findings);
     let conducts = audit::check_devices(world, &ledger, &mut findings);
@@ -135,7 +138,7 @@ fn judge_beside(
         })
         .collect::<Result<_>>()?;
     let (mut releases, mut outcomes) = (Vec::new(), Vec::new());
-    for (place @ Place { bundle, promotion }, (outcome, found)) in judged {
+    for (place @ Signing { bundle, promotion }, (outcome, found)) in judged {
         findings.absorb(found);
         let Some(outcome) = outcome else { continue };
         let scores = summarise(scenario, outcome.iter());
@@ -166,8 +169,16 @@ fn judge_beside(
     }
 
     let urgent = releases.iter().zip(&outcomes).filter(|(release, _)| release.urgent).flat_map(|(_, outcome)| outcome);
-    let urgent = summarise(scenario, urgent);
-    let scores = Scores::new(scenario, findings, releases, urgent, &ledger.totals);
+    let listed =
+        scenario.lists.iter().zip(stories).map(|(list, story)| (list, story.judge(world, list, &mut findings)));
+    let listed = Vec::from_iter(listed);
+    let urgent = summarise(scenario, urgent.chain(listed.iter().flat_map(|(_, all)| all).flatten()));
+    let lists = listed.iter().map(|(list, all)| ListScores {
+        class: list.class.to_string(),
+        additions: all.len(),
+        scores: summarise(scenario, all.iter().flatten()),
+    });
+    let scores = Scores::new(scenario, findings, releases, lists.collect(), urgent, &ledger.totals);
     Ok(Judgement { scores, outcomes, totals: ledger.totals })
 }
 

@@ -11,7 +11,7 @@ use rayon::prelude::*;
 use super::audit::{Conduct, Sighting};
 use super::hearing::{Sources, length};
 use super::rollouts::Rollouts;
-use super::world::{Place, World};
+use super::world::{Signing, World};
 use super::{ALLOWANCE, EARLY_SLACK, Findings, NEVER, Promise, Time, flood, seconds};
 use crate::scenario::{Behaviour, DeviceId, Kind};
 
@@ -42,7 +42,7 @@ pub struct Outcome {
 pub(super) fn judge_release<'a>(
     world: &'a World,
     rollouts: &Rollouts,
-    place: Place,
+    place: Signing,
     conducts: &[Conduct],
 ) -> Result<(Option<Vec<Outcome>>, Findings)> {
     let (scenario, bundle, due, opens) = (world.scenario, place.bundle, world.due(place), world.opens(place));
@@ -64,7 +64,7 @@ pub(super) fn judge_release<'a>(
     // From this release on, the contact before `until` with holders of whichever release was then the latest.
     let contact_with_latest = |device: DeviceId, until: Time| -> Time {
         let ends = later.iter().skip(1).map(|(next, _)| world.due(*next)).chain([world.duration]);
-        let contact = |((latest, holders), end): (&(Place, OnceLock<Sources<'a>>), Time)| {
+        let contact = |((latest, holders), end): (&(Signing, OnceLock<Sources<'a>>), Time)| {
             let holders =
                 holders.get_or_init(|| holders_of(world, rollouts, *latest, world.due(*latest).max(opens), conducts).1);
             length(&holders.contact(device, |_| true), until.min(end))
@@ -122,7 +122,7 @@ pub(super) fn judge_release<'a>(
 fn holders_of<'a>(
     world: &'a World,
     rollouts: &Rollouts,
-    place: Place,
+    place: Signing,
     from: Time,
     conducts: &[Conduct],
 ) -> (Vec<Time>, Sources<'a>) {
@@ -152,7 +152,7 @@ fn holders_of<'a>(
 }
 
 /// No device may know of a release before the news could have come. Any hostile device may announce it.
-fn check_learning(world: &World, place: Place, conducts: &[Conduct], arrivals: &[Time], findings: &mut Findings) {
+fn check_learning(world: &World, place: Signing, conducts: &[Conduct], arrivals: &[Time], findings: &mut Findings) {
     let (bundle, mut with_liars) = (place.bundle, None);
     for (device, conduct) in world.scenario.roster.ids().zip(conducts) {
         for seen in conduct.learnings.iter().filter(|seen| seen.place == place) {
@@ -170,7 +170,7 @@ fn check_learning(world: &World, place: Place, conducts: &[Conduct], arrivals: &
 }
 
 /// When the contact adds up to the allowance.
-fn deadline(contact: &[Range<Time>]) -> Time {
+pub(super) fn deadline(contact: &[Range<Time>]) -> Time {
     let mut left = ALLOWANCE;
     for span in contact {
         if left <= span.end - span.start {
@@ -182,7 +182,7 @@ fn deadline(contact: &[Range<Time>]) -> Time {
 }
 
 /// Whether the device lacks the release at the end, despite a full allowance since its last start.
-fn never_regained(world: &World, holders: &Sources, device: DeviceId) -> bool {
+pub(super) fn never_regained(world: &World, holders: &Sources, device: DeviceId) -> bool {
     let last = world.lives.at(device, world.duration);
     !holders.includes(last) && deadline(&holders.contact(device, |stay| stay.life as usize == last)) < NEVER
 }
@@ -196,7 +196,7 @@ fn capacity_bytes(world: &World, holders: &Sources, device: DeviceId, until: Tim
 }
 
 /// No device may have a release before any frame of it could have come.
-fn check_timing(world: &World, place: Place, conducts: &[Conduct], arrivals: &[Time]) -> Findings {
+fn check_timing(world: &World, place: Signing, conducts: &[Conduct], arrivals: &[Time]) -> Findings {
     let mut findings = Findings::default();
     let (bundle, mut with_leaks) = (place.bundle, None);
     for (device, conduct) in world.scenario.roster.ids().zip(conducts) {

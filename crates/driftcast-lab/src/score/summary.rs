@@ -25,10 +25,12 @@ pub enum Promise {
     Reach,
     Plausible,
     Rollout,
+    Answers,
 }
 
 impl Promise {
-    /// Those of every scenario. One that stages or schedules a bundle also has [`Self::Rollout`].
+    /// Those of every scenario. One that stages or schedules a bundle also has [`Self::Rollout`], and one with a list
+    /// has [`Self::Answers`].
     pub const ALL: [Self; 9] = [
         Self::Record,
         Self::Integrity,
@@ -59,6 +61,7 @@ impl Promise {
             Self::Rollout => {
                 "Staged releases ran only on their audiences, from their dates and until they were cancelled"
             }
+            Self::Answers => "No list lost a change, and no device gave a wrong answer for an id",
         }
     }
 }
@@ -250,6 +253,15 @@ pub struct ReleaseScores {
     pub scores: Groups,
 }
 
+/// The scores of a list's urgent additions, pooled.
+#[derive(Clone, Debug, Serialize)]
+pub struct ListScores {
+    pub class: String,
+    /// How many of them are scored.
+    pub additions: usize,
+    pub scores: Groups,
+}
+
 /// One stage of a rollout. Its scores cover the devices that it adds to the audience.
 #[derive(Clone, Debug, Serialize)]
 pub struct StageTerms {
@@ -274,7 +286,9 @@ pub struct Scores {
     pub promises: BTreeMap<Promise, Verdict>,
     pub notes: BTreeMap<&'static str, usize>,
     pub releases: Vec<ReleaseScores>,
-    /// The urgent releases, pooled: each device counts once for each.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub lists: Vec<ListScores>,
+    /// The urgent releases and additions, pooled: each device counts once for each.
     pub urgent: Groups,
     pub issuer_stored_bytes: Option<u64>,
     pub issuer_sent_bytes: BTreeMap<String, u64>,
@@ -289,6 +303,7 @@ impl Scores {
         scenario: &Scenario,
         findings: Findings,
         releases: Vec<ReleaseScores>,
+        lists: Vec<ListScores>,
         urgent: Groups,
         totals: &BTreeMap<DeviceId, Totals>,
     ) -> Self {
@@ -297,7 +312,7 @@ impl Scores {
         let ok = broken.is_empty();
         let counts: Vec<_> =
             broken.iter().map(|(promise, verdict)| format!("{} x{}", promise.name(), verdict.violations)).collect();
-        let verdict = match (ok, tests_reach(&releases)) {
+        let verdict = match (ok, tests_reach(&releases, &urgent)) {
             (false, _) => format!("FAIL {name}: {}", counts.join(", ")),
             (true, false) => format!("UNTESTED {name}: no device had 600 s of contact with a holder"),
             (true, true) => format!("PASS {name}: all promises hold"),
@@ -311,6 +326,7 @@ impl Scores {
             issuer_sent_bytes.values().map(|&bytes| u128::from(bytes)).sum::<u128>(),
         );
         let promises = Promise::ALL.into_iter().chain(scenario.has_rollouts().then_some(Promise::Rollout));
+        let promises = promises.chain((!lists.is_empty()).then_some(Promise::Answers));
         let promises = promises.map(|promise| (promise, broken.get(&promise).cloned().unwrap_or_default())).collect();
         let issuer_stored_bytes = issuer.map(|totals| totals.peak_stored_bytes);
         Self {
@@ -319,6 +335,7 @@ impl Scores {
             promises,
             notes,
             releases,
+            lists,
             urgent,
             issuer_stored_bytes,
             issuer_sent_bytes,
@@ -329,7 +346,7 @@ impl Scores {
 
     /// Whether the run could have broken the promise. Reach is untested if no device was eligible for any release.
     pub fn tests(&self, promise: Promise) -> bool {
-        promise != Promise::Reach || tests_reach(&self.releases)
+        promise != Promise::Reach || tests_reach(&self.releases, &self.urgent)
     }
 
     pub fn exit_code(&self) -> ExitCode {
@@ -337,8 +354,8 @@ impl Scores {
     }
 }
 
-fn tests_reach(releases: &[ReleaseScores]) -> bool {
-    releases.iter().any(|release| release.scores["all"].eligible > 0)
+fn tests_reach(releases: &[ReleaseScores], urgent: &Groups) -> bool {
+    urgent["all"].eligible > 0 || releases.iter().any(|release| release.scores["all"].eligible > 0)
 }
 
 impl fmt::Display for Scores {
@@ -361,6 +378,10 @@ impl fmt::Display for Scores {
                 terms(stage),
                 if *urgent { ", urgent" } else { "" }
             )?;
+            write_groups(f, scores)?;
+        }
+        for ListScores { class, additions, scores } in &self.lists {
+            writeln!(f, "list {class}: {additions} urgent additions, pooled")?;
             write_groups(f, scores)?;
         }
         writeln!(f, "urgent releases, pooled")?;

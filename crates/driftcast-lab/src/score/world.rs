@@ -28,13 +28,13 @@ pub(super) struct BundleFacts {
 
 /// A publication, or one of its promotions. A class's statements are signed in this order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Place {
+pub(super) struct Signing {
     pub bundle: usize,
     /// 0 is the publication.
     pub promotion: usize,
 }
 
-impl Place {
+impl Signing {
     pub fn of(bundle: usize) -> Self {
         Self { bundle, promotion: 0 }
     }
@@ -59,13 +59,14 @@ impl<'a> World<'a> {
         Ok(Self { scenario, duration: scenario.duration_us as Time, lives, bundles, stays })
     }
 
-    pub fn places(&self) -> impl DoubleEndedIterator<Item = Place> {
+    pub fn places(&self) -> impl DoubleEndedIterator<Item = Signing> {
         let bundles = self.scenario.bundles.iter().enumerate();
-        bundles.flat_map(|(bundle, it)| (0..it.stages().len().max(1)).map(move |promotion| Place { bundle, promotion }))
+        bundles
+            .flat_map(|(bundle, it)| (0..it.stages().len().max(1)).map(move |promotion| Signing { bundle, promotion }))
     }
 
     /// This place and the later ones of its class.
-    pub fn places_from(&self, first: Place) -> impl Iterator<Item = Place> {
+    pub fn places_from(&self, first: Signing) -> impl Iterator<Item = Signing> {
         self.places().filter(move |place| *place >= first && self.share_a_class(place.bundle, first.bundle))
     }
 
@@ -79,26 +80,26 @@ impl<'a> World<'a> {
     }
 
     /// `None` unless the place is in a rollout.
-    pub fn stage(&self, place: Place) -> Option<&'a Stage> {
+    pub fn stage(&self, place: Signing) -> Option<&'a Stage> {
         self.scenario.bundles.get(place.bundle)?.stages().get(place.promotion)
     }
 
-    pub fn is_for_everyone(&self, place: Place) -> bool {
+    pub fn is_for_everyone(&self, place: Signing) -> bool {
         self.stage(place).is_none_or(|stage| stage.audience.is_everyone())
     }
 
     /// When the issuer can sign it.
-    pub fn due(&self, place: Place) -> Time {
+    pub fn due(&self, place: Signing) -> Time {
         self.stage(place).map_or(self.bundles[place.bundle].due, |stage| self.lives.due(stage.at_us))
     }
 
     /// 0 if it has no date.
-    pub fn not_before(&self, place: Place) -> Time {
+    pub fn not_before(&self, place: Signing) -> Time {
         self.scenario.bundles[place.bundle].not_before_us().unwrap_or(0) as Time
     }
 
     /// From when its audience may activate it.
-    pub fn opens(&self, place: Place) -> Time {
+    pub fn opens(&self, place: Signing) -> Time {
         self.due(place).max(self.not_before(place))
     }
 
@@ -146,7 +147,7 @@ impl Lives {
     }
 
     /// When the issuer can do what is asked for at this time.
-    fn due(&self, asked_us: u64) -> Time {
+    pub fn due(&self, asked_us: u64) -> Time {
         let life = self.spans[self.of(DeviceId::ISSUER)].iter().find(|life| life.end > asked_us as Time);
         life.map_or(NEVER, |life| life.start.max(asked_us as Time))
     }

@@ -10,7 +10,8 @@ use super::{Options, Run, run_keeping_disks};
 use crate::harness::{FakeDrive, device_paths};
 use crate::record::{Event, EventKind, Totals};
 use crate::scenario::{
-    Action, Behaviour, BundleSpec, CONTACTS_HEADER, FaultSpec, GroupSpec, HostileSpec, Kind, LinkSpec, Scenario, Spec,
+    Action, Behaviour, BundleSpec, CONTACTS_HEADER, FaultSpec, GroupSpec, HostileSpec, Kind, LinkSpec, ListSpec,
+    Scenario, Spec,
 };
 
 /// A fleet with one link, `v2v`, and a clock that each meeting moves on. It is for tests, so it panics on a mistake.
@@ -88,6 +89,15 @@ impl Rig {
 
     pub fn publish_bytes(&mut self, class: &str, bytes: Bytes, urgent: bool) {
         self.add_bundle(class, bytes, Some(self.now_s), urgent);
+    }
+
+    /// Adds a list that starts with `ids`. `changes` is the text of its CSV file.
+    pub fn list(&mut self, class: &str, ids: &str, changes: &str) {
+        let spec = ListSpec { class: class.into(), file: format!("{class}.txt"), changes: format!("{class}.csv") };
+        self.files.extend(
+            [(&spec.file, ids), (&spec.changes, changes)].map(|(name, text)| (name.clone(), text.to_owned().into())),
+        );
+        self.spec.lists.push(spec);
     }
 
     /// Puts devices in one channel of `v2v`, and waits until they part.

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 
 use self::draft::Draft;
-pub use self::places::Place;
+pub use self::places::Setting;
 use crate::scenario::{Scenario, seconds};
 use crate::score::{self, ALLOWANCE, Promise, Scores, Summary};
 use crate::seeds::{self, Seeds};
@@ -38,7 +38,7 @@ pub struct Args {
     seeds: Seeds,
     /// Skip the seeds whose fleets are in other places.
     #[arg(long, value_delimiter = ',')]
-    only: Vec<Place>,
+    only: Vec<Setting>,
     /// Run nothing, and write each seed's scenario to FOLDER/SEED, for `sim`.
     #[arg(long, value_name = "FOLDER")]
     save: Option<PathBuf>,
@@ -63,7 +63,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     };
     let ratings = seeds::map(args.seeds.range()?, args.seeds.threads()?, |it| is_chosen(&it).then(|| rate_aloud(it)));
     let ratings: Vec<_> = ratings.into_iter().flatten().collect::<Result<_>>()?;
-    for place in Place::ALL {
+    for place in Setting::ALL {
         let here: Vec<_> = ratings.iter().filter(|rating| place_of(rating.seed) == place).collect();
         let near = here.iter().filter(|rating| rating.is_near()).count();
         if !here.is_empty() {
@@ -82,8 +82,8 @@ pub fn run(args: &Args) -> Result<ExitCode> {
 }
 
 /// The places take turns, so that any run of seeds has its share of each.
-fn place_of(seed: u64) -> Place {
-    Place::ALL[(seed % Place::ALL.len() as u64) as usize]
+fn place_of(seed: u64) -> Setting {
+    Setting::ALL[(seed % Setting::ALL.len() as u64) as usize]
 }
 
 /// A seed's scenario, and its place and traits in words.

@@ -13,7 +13,7 @@ const RANGE_M: f64 = 300.0;
 const SETTLE_S: f64 = 750.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-pub enum Place {
+pub enum Setting {
     Roads,
     Convoy,
     Yard,
@@ -21,7 +21,7 @@ pub enum Place {
     Beam,
 }
 
-impl Place {
+impl Setting {
     pub const ALL: [Self; 5] = [Self::Roads, Self::Convoy, Self::Yard, Self::Sensors, Self::Beam];
 
     pub(super) fn draw(self, draft: &mut Draft) {

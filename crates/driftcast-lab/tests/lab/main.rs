@@ -16,3 +16,4 @@ mod patch_log;
 mod rollouts;
 mod rotations;
 mod simulator;
+mod spent_radios;

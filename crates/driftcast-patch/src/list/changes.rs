@@ -8,14 +8,11 @@ use std::sync::Arc;
 
 use driftcast_base::encoding;
 
+use super::ListError;
 use super::id::{Key, Keys};
-use super::run::{Cursor, Head, Survey, Writer};
-use super::{ListError, take};
-
-/// What starts each record that is not a run of added ids.
-const MARK: u8 = 253;
-const REMOVED: u8 = 254;
-const CLEARED: u8 = 255;
+use super::records::{CLEARED, MARK, REMOVED};
+pub(super) use super::records::{Change, Entry, read};
+use super::run::{Survey, Writer};
 
 /// Keys in order, each of which may fail to be read.
 pub(super) type Stream = Box<dyn Iterator<Item = Result<Key, ListError>> + Send>;
@@ -52,71 +49,13 @@ impl Batch {
     }
 }
 
-/// One thing that a record says.
-pub(super) enum Change<'a> {
-    /// The mark rises by this much. The record ends so many bytes before the end of all of them.
-    Mark {
-        rise: u64,
-        bytes_after: usize,
-    },
-    Removed(u32),
-    Entry {
-        key: &'a Key,
-        is_cleared: bool,
-    },
-}
-
-impl Change<'_> {
-    /// What [`Changes`] holds for it.
-    pub fn memory_bytes(&self) -> usize {
-        match self {
-            Self::Mark { .. } => size_of::<Mark>(),
-            Self::Removed(_) => size_of::<u32>(),
-            Self::Entry { key, .. } => key.bytes().len() + Keys::OVERHEAD_BYTES + size_of::<(u32, bool)>(),
-        }
+/// What [`Changes`] holds for a change.
+pub(super) fn memory_bytes(change: &Change<'_>) -> usize {
+    match change {
+        Change::Mark { .. } => size_of::<Mark>(),
+        Change::Removed(_) => size_of::<u32>(),
+        Change::Entry { key, .. } => key.bytes().len() + Keys::OVERHEAD_BYTES + size_of::<(u32, bool)>(),
     }
-}
-
-/// Gives `visit` each change in `records`, in turn.
-pub(super) fn read(
-    mut records: &[u8],
-    mut visit: impl FnMut(Change<'_>) -> Result<(), ListError>,
-) -> Result<(), ListError> {
-    let bytes = &mut records;
-    while let Some(&tag) = bytes.first() {
-        if tag >= MARK {
-            *bytes = &bytes[1..];
-        }
-        match tag {
-            MARK => visit(Change::Mark { rise: take(bytes)?, bytes_after: bytes.len() })?,
-            REMOVED => {
-                let mut next = 0u32;
-                for _ in 0..take::<u32>(bytes)? {
-                    let slot = next.checked_add(take(bytes)?).ok_or(ListError::Damaged)?;
-                    visit(Change::Removed(slot))?;
-                    next = slot.saturating_add(1);
-                }
-            }
-            _ => {
-                let head = Head::read(bytes)?;
-                let mut cursor = Cursor::start(head)?;
-                for _ in 0..head.count {
-                    visit(Change::Entry { key: cursor.advance(bytes)?, is_cleared: tag == CLEARED })?;
-                }
-            }
-        }
-    }
-    Ok(())
-}
-
-/// What a file says of an id.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Entry {
-    Absent,
-    /// It is listed, in this slot.
-    Listed(u32),
-    /// It is not listed, whatever a base up to this mark says.
-    Cleared(u64),
 }
 
 /// Where a file's mark rose.
@@ -171,7 +110,7 @@ impl Changes {
     }
 
     fn add(&mut self, change: Change<'_>, limit_bytes: usize) -> Result<(), ListError> {
-        self.memory_bytes += change.memory_bytes();
+        self.memory_bytes += memory_bytes(&change);
         match change {
             _ if self.memory_bytes > limit_bytes => return Err(ListError::TooManyChanges),
             Change::Mark { rise, bytes_after } => self.marks.push(Mark {

@@ -24,6 +24,8 @@ const MERGED_WITHIN_S: u64 = 6 * 3600;
 const KEPT_MIN_IDS: u32 = 1024;
 /// It keeps at most about this many that a base has, which take that beam five minutes.
 const KEPT_MAX_IDS: u32 = 8192;
+/// For small devices it keeps at most about this many bytes of them, which leaves room for 2,000 more urgent ids at once.
+const SMALL_KEPT_BYTES: usize = 24 * 1024;
 /// Changes are dropped only when one part in this many can go, since each device then writes the file afresh.
 const TRIM_SHARE: u32 = 4;
 
@@ -52,6 +54,11 @@ pub fn create(ids: impl IntoIterator<Item = Id>, now_s: u64) -> Files {
     Files { base, urgent: Header { needs: mark, mark, runs: 0 }.encode().into() }
 }
 
+/// Whether a small device has room for a base with these ids, and for the changes that it gets before it is folded.
+pub fn suits_small_devices(ids: impl IntoIterator<Item = Id>) -> bool {
+    (create(ids, 0).base.len() + FOLD_MIN_BYTES) as u64 <= driftcast_base::MAX_SMALL_BUNDLE_BYTES
+}
+
 fn written(folded: Result<Folded, ListError>) -> Bytes {
     folded.and_then(|folded| folded.to_vec(usize::MAX)).ok().flatten().expect("keys in memory can be read").into()
 }
@@ -66,6 +73,7 @@ pub struct Editor {
     files: Files,
     base: ListFile,
     urgent: ListFile,
+    is_small: bool,
 }
 
 impl Editor {
@@ -73,12 +81,27 @@ impl Editor {
     pub fn open(files: Files) -> Result<Self, ListError> {
         let (base, urgent) = (opened(&files.base)?, opened(&files.urgent)?);
         let has_their_parts = base.header.needs == 0 && urgent.header.needs > 0 && urgent.header.runs == 0;
-        if has_their_parts { Ok(Self { files, base, urgent }) } else { Err(ListError::NotAList) }
+        if has_their_parts { Ok(Self { files, base, urgent, is_small: false }) } else { Err(ListError::NotAList) }
     }
 
     /// The files, with every change so far.
     pub fn files(&self) -> &Files {
         &self.files
+    }
+
+    /// Says whether the list is for small devices, whose urgent file must be short.
+    pub fn set_small(&mut self, is_small: bool) {
+        self.is_small = is_small;
+    }
+
+    /// The base's mark.
+    pub fn mark(&self) -> u64 {
+        self.base.mark()
+    }
+
+    /// Whether the base is as new as the urgent file needs. Until it is, no device calls an id clear.
+    pub fn is_complete(&self) -> bool {
+        self.urgent.completes(&self.base)
     }
 
     /// Whether a device that has both files finds `id` listed.
@@ -93,7 +116,7 @@ impl Editor {
 
     /// Whether [`Self::routine`] has work to do even with no changes, because the base lacks urgent ones.
     pub fn has_unmerged(&self) -> bool {
-        !self.urgent.completes(&self.base) || self.urgent.changes.entries().any(|it| self.is_unmerged(&it))
+        !self.is_complete() || self.urgent.changes.entries().any(|it| self.is_unmerged(&it))
     }
 
     fn is_unmerged(&self, (key, entry): &(Key, Entry)) -> bool {
@@ -137,6 +160,16 @@ impl Editor {
     /// Gives the base these changes, and the urgent ones that it lacks. An id that is in both slices is added. `now_s` is
     /// the time in seconds since 1970, and a wrong one only makes the urgent file keep more or less.
     pub fn routine(&mut self, add: &[Id], remove: &[Id], now_s: u64) -> Routine {
+        self.change_base(add, remove, Some(now_s))
+    }
+
+    /// As [`Self::routine`], for a signer that may not know of later bases. The urgent file drops nothing, since those would
+    /// lack it. The base gets the lowest mark, so that it does not pass for one of them.
+    pub fn routine_apart(&mut self, add: &[Id]) -> Routine {
+        self.change_base(add, &[], None)
+    }
+
+    fn change_base(&mut self, add: &[Id], remove: &[Id], now_s: Option<u64>) -> Routine {
         let before = self.files.clone();
         let wanted = add.iter().map(Key::of).collect::<Keys>().sorted();
         let unwanted = remove.iter().map(Key::of).filter(|key| !wanted.contains(key)).collect::<Keys>().sorted();
@@ -151,7 +184,7 @@ impl Editor {
         };
         let overlooked = self.urgent.changes.entries().filter(is_overlooked).map(|(key, _)| key).collect();
         self.append_urgent(overlooked, cleared);
-        self.trim(now_s);
+        now_s.into_iter().for_each(|now_s| self.trim(now_s));
 
         let mut batch = Batch::default();
         let unmerged: Vec<_> = self.urgent.changes.entries().filter(|it| self.is_unmerged(it)).collect();
@@ -166,10 +199,9 @@ impl Editor {
         }
         // Only a later base ends an urgent removal.
         let returns = unmerged.iter().any(|(key, _)| wanted.contains(key));
-        if batch.added.len() + batch.removed.len() > 0 || returns || !self.urgent.completes(&self.base) {
-            let mark =
-                self.base.mark().max(self.urgent.mark()).saturating_add(1).max(self.urgent.header.needs).max(now_s);
-            batch.rise = mark - self.base.mark();
+        if batch.added.len() + batch.removed.len() > 0 || returns || !self.is_complete() {
+            let least = self.base.mark().max(self.urgent.mark()).saturating_add(1).max(self.urgent.header.needs);
+            batch.rise = least.max(now_s.unwrap_or(0)) - self.base.mark();
             append(&mut self.files.base, &mut self.base, batch);
             self.fold_if_due();
         }
@@ -199,10 +231,13 @@ impl Editor {
         };
         let by_age = cuts.clone().rfind(is_old);
         let by_count = cuts.clone().find(|cut| slots - cut.slot <= KEPT_MAX_IDS);
-        let cut = by_age.into_iter().chain(by_count).max_by_key(|cut| cut.slot);
-        if let Some(cut) = cut.filter(|cut| cut.slot > slots / TRIM_SHARE) {
+        let by_bytes = cuts.clone().find(|cut| self.is_small && end.offset - cut.offset <= SMALL_KEPT_BYTES);
+        let cut = by_age.into_iter().chain(by_count).chain(by_bytes).max_by_key(|cut| cut.slot);
+        if let Some(cut) =
+            cut.filter(|cut| cut.slot > slots / TRIM_SHARE || (self.is_small && cut.offset > SMALL_KEPT_BYTES))
+        {
             let kept = &self.files.urgent[self.files.urgent.len() - changes.record_bytes + cut.offset..];
-            let needs = cut.value.saturating_add(MERGED_WITHIN_S).min(base_mark);
+            let needs = cut.value.saturating_add(MERGED_WITHIN_S).min(base_mark).max(self.urgent.header.needs);
             self.files.urgent = [&Header { needs, mark: cut.value, runs: 0 }.encode(), kept].concat().into();
             self.urgent = opened(&self.files.urgent).expect("it was cut between two records");
         }

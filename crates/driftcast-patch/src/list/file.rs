@@ -6,15 +6,15 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use driftcast_base::{Blob, MAX_BUNDLE_BYTES, encoding, hash};
+use driftcast_base::{Blob, MAX_BUNDLE_BYTES, hash};
 use sha2::{Digest, Sha256};
 
+use super::ListError;
 use super::changes::{Changes, Entry, Stream};
 use super::id::{Key, Keys};
+pub(super) use super::records::Header;
 use super::run::{Cursor, Head, MAX_KEY_BYTES};
-use super::{ListError, take};
 
-const MAGIC: &[u8] = b"driftcast list\n";
 /// A page has about this many bytes, which are read and hashed in a microsecond, and a number of keys within these limits.
 const PAGE_BYTES: u32 = 800;
 const PAGE_KEYS: [u32; 2] = [16, 200];
@@ -23,23 +23,6 @@ const MAX_PAGE_BYTES: usize = PAGE_KEYS[1] as usize * MAX_KEY_BYTES;
 const WINDOW_BYTES: u64 = 128 * 1024;
 /// The memory that a file's changes may take on a device. An issuer folds long before that.
 pub(super) const MAX_CHANGES_BYTES: usize = 64 << 20;
-
-/// What follows the magic line.
-#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
-pub(super) struct Header {
-    /// In an urgent file, the lowest mark of a base that has every urgent addition which this file has dropped.
-    pub needs: u64,
-    /// The mark at the end of the sorted part.
-    pub mark: u64,
-    /// How many runs the sorted part has.
-    pub runs: u32,
-}
-
-impl Header {
-    pub fn encode(self) -> Vec<u8> {
-        [MAGIC, &encoding::encode(&self)].concat()
-    }
-}
 
 /// A list's base or its urgent file. It holds about a twentieth of its sorted part in memory, and all the later changes.
 #[derive(Clone)]
@@ -105,10 +88,7 @@ impl ListFile {
             return Err(ListError::NotAList);
         }
         let mut scan = Scan { rest: blob.clone(), window: Bytes::new(), offset: 0, hasher: Sha256::new() };
-        let (header, _): (Header, _) = scan.next(|bytes| {
-            *bytes = bytes.strip_prefix(MAGIC).ok_or(ListError::NotAList)?;
-            take(bytes)
-        })?;
+        let (header, _) = scan.next(Header::read)?;
         let (mut sorted, mut count) = (Sorted::default(), 0);
         for _ in 0..header.runs {
             count = sorted.scan_run(&mut scan, count)?;
@@ -120,22 +100,22 @@ impl ListFile {
         Ok(Self { blob, hasher, header, sorted: sorted.into(), changes: changes.into(), limit_bytes })
     }
 
-    /// The file that `open` gives, if that has this hash. Nothing is read if `earlier` is that file, and only the end if it
+    /// The file that `open` gives, if its hash `is_signed`. Nothing is read if `earlier` is that file, and only the end if it
     /// is that file's start.
     pub fn signed(
         earlier: Option<Self>,
-        sha256: &[u8; 32],
+        is_signed: impl Fn([u8; 32]) -> bool,
         open: impl FnOnce() -> Result<Blob, ListError>,
     ) -> Result<Self, ListError> {
-        if let Some(same) = earlier.as_ref().filter(|earlier| earlier.sha256() == *sha256) {
+        if let Some(same) = earlier.as_ref().filter(|earlier| is_signed(earlier.sha256())) {
             return Ok(same.clone());
         }
         let blob = open()?;
-        match earlier.filter(|earlier| earlier.sha256_as_start_of(&blob) == Some(*sha256)) {
+        match earlier.filter(|earlier| earlier.sha256_as_start_of(&blob).is_some_and(&is_signed)) {
             Some(earlier) => earlier.extended(blob),
             None => Self::open(blob),
         }
-        .and_then(|file| if file.sha256() == *sha256 { Ok(file) } else { Err(ListError::Damaged) })
+        .and_then(|file| if is_signed(file.sha256()) { Ok(file) } else { Err(ListError::Damaged) })
     }
 
     fn sha256_as_start_of(&self, longer: &Blob) -> Option<[u8; 32]> {
@@ -168,7 +148,12 @@ impl ListFile {
         }
         let Some(index) = self.sorted.first_keys.count_up_to(key).checked_sub(1) else { return Ok(Entry::Absent) };
         let mut page = self.sorted.read(index, &self.blob)?;
-        while page.cursor.key.bytes() < key.bytes() && page.advance()? {}
+        while page.cursor.key.bytes() < key.bytes() {
+            page.skip_group_below(key);
+            if !page.advance()? {
+                break;
+            }
+        }
         let is_found = page.cursor.key.bytes() == key.bytes();
         Ok(if is_found { self.changes.unless_removed(page.slot) } else { Entry::Absent })
     }
@@ -237,6 +222,16 @@ struct OpenPage {
 }
 
 impl OpenPage {
+    /// Passes over the rest of the group, as far as the page has it, if its prefix is below that of `key`.
+    fn skip_group_below(&mut self, key: &Key) {
+        let (own, suffix_bytes) = (self.cursor.key.bytes(), self.cursor.suffix_bytes());
+        if !key.bytes().starts_with(&own[..own.len() - suffix_bytes]) {
+            let count = usize::from(self.cursor.left_in_group).min((self.bytes.len() - self.at) / suffix_bytes);
+            self.cursor.left_in_group -= count as u8;
+            (self.slot, self.at) = (self.slot + count as u32, self.at + count * suffix_bytes);
+        }
+    }
+
     /// Moves on to the next key, and says whether there is one.
     fn advance(&mut self) -> Result<bool, ListError> {
         let mut rest = &self.bytes[self.at..];

@@ -25,44 +25,15 @@ mod changes;
 mod editor;
 mod file;
 mod fold;
-mod id;
 pub(crate) mod lines;
 mod pair;
-mod run;
 pub(crate) mod step;
 #[cfg(test)]
 mod tests;
 
-pub use editor::{Editor, Files, Routine, create};
+pub use driftcast_list::{BadId, Finding, Id, ListError, MAX_ID_BYTES, Part};
+use driftcast_list::{id, records, run};
+pub use editor::{Editor, Files, Routine, create, suits_small_devices};
 pub use file::ListFile;
-pub use id::{BadId, Id, MAX_ID_BYTES};
-pub use pair::{Finding, Part, ids, look_up};
+pub use pair::{ids, look_up};
 pub use step::{appended, apply_lazily, checkpoint, diff, is_step, memory_to_apply};
-
-/// Why a list's file cannot be used.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum ListError {
-    /// It does not start as a list does.
-    #[error("the file is not a list")]
-    NotAList,
-    /// It cannot be parsed, or has changed since it was opened.
-    #[error("the list is cut short or damaged")]
-    Damaged,
-    /// Its source failed.
-    #[error("the list cannot be read: {0}")]
-    Unreadable(std::io::ErrorKind),
-    /// The changes after its sorted part would take too much memory.
-    #[error("the list has too many changes that are not folded in")]
-    TooManyChanges,
-}
-
-impl From<std::io::Error> for ListError {
-    fn from(error: std::io::Error) -> Self {
-        Self::Unreadable(error.kind())
-    }
-}
-
-/// Reads one of postcard's values from the front of `bytes`.
-fn take<'a, T: serde::Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, ListError> {
-    driftcast_base::encoding::take(bytes).ok_or(ListError::Damaged)
-}

@@ -70,7 +70,7 @@ pub fn memory_to_apply(patches: &[&[u8]], len: u64) -> u64 {
         bytes += len / 16 + (FOLD_MEMORY_BYTES as u64).min(16 * len);
         for records in patches[..=last_fold].iter().filter_map(|patch| patch.get(1..)) {
             let count = |change: changes::Change<'_>| {
-                bytes += change.memory_bytes() as u64;
+                bytes += changes::memory_bytes(&change) as u64;
                 Ok(())
             };
             // Records that cannot be read are refused when they are applied.

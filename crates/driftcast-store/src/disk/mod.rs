@@ -22,7 +22,7 @@ use std::any::Any;
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use driftcast_format::Blob;
@@ -232,6 +232,8 @@ impl Unsynced<'_> {
 pub enum Access {
     /// Everyone, within the process's umask.
     Public,
+    /// The owner, and for reading the owner's group: mode 0640, or 0750 for a directory.
+    Group,
     /// The owner alone: mode 0600, or 0700 for a directory.
     Private,
 }
@@ -254,6 +256,17 @@ pub struct Entry {
     pub len_bytes: u64,
     /// Whether it is a directory.
     pub is_dir: bool,
+}
+
+/// What a listing of a directory or a bucket says of a file. It changes when the file is written again.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Stamp {
+    /// When it was last written, by the store's clock.
+    pub modified: Option<SystemTime>,
+    /// Its length.
+    pub len: u64,
+    /// The store's own name for its content, if it has one.
+    pub tag: Option<String>,
 }
 
 /// A directory tree as it once was, which a test disk can put back.

@@ -118,6 +118,7 @@ impl Disk for RealDisk {
         if_present(fs::remove_file(path))?;
         let mode = match access {
             Access::Public => 0o644,
+            Access::Group => 0o640,
             Access::Private => 0o600,
         };
         OpenOptions::new().write(true).create_new(true).mode(mode).open(path)?.write_all(&bytes)
@@ -172,6 +173,7 @@ impl Disk for RealDisk {
     fn create_dir(&self, dir: &Path, access: Access) -> io::Result<()> {
         let mode = match access {
             Access::Public => 0o755,
+            Access::Group => 0o750,
             Access::Private => 0o700,
         };
         DirBuilder::new().mode(mode).create(dir)

@@ -20,8 +20,14 @@ fn whole(counter: u64) -> VerifiedBundle {
 
 fn addition(counter: u64) -> VerifiedBundle {
     let (base, release) = (whole(counter - 1), whole(counter).release().clone());
-    VerifiedBundle::appending(release, base.release(), Sha256::new_with_prefix(base.bytes()), content("cards", counter))
-        .unwrap()
+    VerifiedBundle::appending(
+        release,
+        base.release(),
+        Sha256::new_with_prefix(base.bytes()),
+        content("cards", counter),
+        &Default::default(),
+    )
+    .unwrap()
 }
 
 /// Opens the store, and checks that the file starts with the version that it reports.
@@ -75,7 +81,14 @@ fn an_addition_writes_only_itself_and_the_floor_and_must_follow_the_file() {
     assert_eq!(device.shown("cards").as_ref(), Some(whole(101).bytes()));
     let (base, later) = (whole(101), whole(102).release().clone());
     assert!(
-        VerifiedBundle::appending(later, base.release(), Sha256::new_with_prefix(base.bytes()), "x".into()).is_none()
+        VerifiedBundle::appending(
+            later,
+            base.release(),
+            Sha256::new_with_prefix(base.bytes()),
+            "x".into(),
+            &Default::default()
+        )
+        .is_none()
     );
 }
 

@@ -63,7 +63,7 @@ pub fn signed_with(trust: &Trust, class: &str, counter: u64, bytes: Bytes, paylo
 
 pub fn sign(trust: &Trust, body: &ReleaseBody, bytes: Bytes) -> VerifiedBundle {
     let statement = Unstamped::release(body, trust, &key(), MTU).unwrap().stamp(0);
-    VerifiedBundle::check(trust.verify_release(&statement).unwrap(), bytes).unwrap()
+    VerifiedBundle::check(trust.verify_release(&statement).unwrap(), bytes, &Default::default()).unwrap()
 }
 
 pub fn retirement(class: &str, counter: u64) -> VerifiedBundle {

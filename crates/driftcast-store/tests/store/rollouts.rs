@@ -15,7 +15,8 @@ fn rollout(counter: u64) -> [VerifiedBundle; 2] {
     let rollout =
         Rollout { terms, len: staged.len() as u64, sha256: sha256(&staged), delivery: plain.delivery.clone() };
     let general = sign(&TRUST, &ReleaseBody { rollout: Some(rollout.into()), ..plain }, general);
-    let staged = VerifiedBundle::check(general.release().staged().unwrap().clone(), staged).unwrap();
+    let staged =
+        VerifiedBundle::check(general.release().staged().unwrap().clone(), staged, &Default::default()).unwrap();
     [general, staged]
 }
 

@@ -2,7 +2,7 @@
 //! a device answers for one. It needs `weed` and `etcd` on the path, and at least 24 cores.
 
 use std::collections::HashSet;
-use std::io::{BufRead, BufReader, Read, Write};
+use std::io::{BufReader, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -10,8 +10,9 @@ use std::{fs, thread};
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-use crate::support::{Fleet, Process, address, driftcast, noise, succeeds, udp, wait_until};
-use crate::weed::{KEYS, Weed};
+use crate::machines::{Http, Machines, connect};
+use crate::support::{Fleet, Process, address, noise, succeeds, udp, wait_until};
+use crate::weed::Weed;
 use crate::{Sheet, Target};
 
 const IDS: usize = 1_000_000;
@@ -98,7 +99,7 @@ fn sprint<C: Client>(clients: usize, connect: impl Fn() -> C + Sync) -> Vec<Stri
 struct Site {
     daemons: Vec<Process>,
     fleet: Fleet,
-    bucket: Option<SocketAddr>,
+    machines: Machines,
     /// Each machine's write API and link.
     addresses: Vec<[SocketAddr; 2]>,
     token: String,
@@ -107,41 +108,29 @@ struct Site {
 impl Site {
     fn new(bucket: Option<SocketAddr>, machines: usize, cores: usize) -> Self {
         let (fleet, addresses) = (Fleet::with(&[]), Vec::from_iter((0..machines).map(|_| [address(), address()])));
-        let mut site = Self { daemons: Vec::new(), fleet, bucket, addresses, token: String::new() };
+        let machines = Machines::new(&fleet, bucket);
+        let mut site = Self { daemons: Vec::new(), fleet, machines, addresses, token: String::new() };
         let ids = String::from_iter(noise(16 * IDS, 1).chunks(16).map(|id| hex::encode(id) + "\n"));
         fs::write(site.fleet.path("ids"), ids).unwrap();
-        succeeds(&mut site.command("list init issuer cards ids"));
-        site.token = succeeds(&mut site.command("list token tokens fraud --add cards")).trim().into();
+        succeeds(&mut site.machines.command("list init issuer cards ids"));
+        site.token = succeeds(&mut site.machines.command("list token tokens fraud --add cards")).trim().into();
         if bucket.is_some() {
-            let mut moving = site.command("issuer move issuer --state s3://fleet/issuer");
-            wait_until("the bucket takes the state", || moving.output().unwrap().status.success());
-            let mut join = site.command("issuer join second --state s3://fleet/issuer --trust issuer/trust.json");
-            let keys = fs::read_dir(site.fleet.path("issuer/keys")).unwrap();
-            succeeds(keys.fold(&mut join, |join, key| join.arg("--key").arg(key.unwrap().path())));
+            site.machines.share();
         }
-        for (place, ([api, link], dir)) in site.addresses.iter().zip(["issuer", "second"]).enumerate() {
-            let line = format!("issuer run {dir} --link {} --write-api {api} --write-tokens tokens", udp(*link, &[]));
-            let (mut run, log) = (site.command(&line), site.fleet.path(format!("{dir}.log")));
-            site.daemons.push(on_cores(place * CORES, cores, || Process::spawn(&mut run, log)));
-            wait_until("the write API listens", || TcpStream::connect(api).is_ok());
-            site.client(place).ask("HEAD", "warm");
+        for (place, [api, link]) in site.addresses.iter().enumerate() {
+            let flags = format!("--link {}", udp(*link, &[]));
+            site.daemons.push(on_cores(place * CORES, cores, || site.machines.start(place, *api, &flags)));
+            site.client(place).ask("HEAD", "cards/warm", "").unwrap();
         }
         site
     }
 
-    fn command(&self, line: &str) -> Command {
-        let mut command = driftcast();
-        command.env_clear().current_dir(self.fleet.path("")).args(line.split(' ')).envs(KEYS);
-        command.envs(self.bucket.map(|at| ("AWS_ENDPOINT_URL", format!("http://{at}"))));
-        command
-    }
-
     fn client(&self, number: usize) -> Http {
-        Http::new(self.addresses[number % self.addresses.len()][0], &self.token)
+        Http::new(self.addresses[number % self.addresses.len()][0], &self.token).unwrap()
     }
 
     fn check(&self, acknowledged: &[String]) {
-        let listed = succeeds(&mut self.command("list export issuer cards"));
+        let listed = succeeds(&mut self.machines.command("list export issuer cards"));
         let listed = HashSet::<&str>::from_iter(listed.lines());
         assert!(acknowledged.iter().all(|id| listed.contains(id.as_str())), "an acknowledged id is not listed");
     }
@@ -172,14 +161,14 @@ impl Site {
         let links = Vec::from_iter(self.addresses.iter().map(|[_, link]| *link));
         let mut run = device.run_command(&[udp(address(), &links)]);
         let _daemon = on_cores(3 * CORES, 2, || device.start_as(run.arg(format!("--api={api}"))));
-        let mut truck = Http::new(api, "");
-        wait_until("the truck has the list", || truck.ask("GET", "none").0 == 200);
+        let mut truck = Http::new(api, "").unwrap();
+        wait_until("the truck has the list", || truck.ask("GET", "cards/none", "").unwrap().0 == 200);
         let revoke = |number: usize| {
             thread::sleep(Duration::from_millis(2_000 + 137 * number as u64 % 500));
             let id = new_id();
             self.client(number).put(&id);
             let acknowledged = Instant::now();
-            while !truck.ask("GET", &id).1.contains(r#""listed":true"#) {
+            while !truck.ask("GET", &format!("cards/{id}"), "").unwrap().1.contains(r#""listed":true"#) {
                 assert!(acknowledged.elapsed() < crate::DEADLINE, "the truck never listed an id");
                 thread::sleep(Duration::from_millis(1));
             }
@@ -190,39 +179,9 @@ impl Site {
     }
 }
 
-fn connect(at: SocketAddr) -> BufReader<TcpStream> {
-    let stream = TcpStream::connect(at).unwrap();
-    stream.set_nodelay(true).unwrap();
-    BufReader::new(stream)
-}
-
-/// Both servers get a client that does next to nothing, so that neither is measured by a library.
-struct Http {
-    stream: BufReader<TcpStream>,
-    token: String,
-}
-
-impl Http {
-    fn new(at: SocketAddr, token: &str) -> Self {
-        Self { stream: connect(at), token: token.into() }
-    }
-
-    fn ask(&mut self, method: &str, id: &str) -> (u16, String) {
-        let request =
-            format!("{method} /lists/cards/{id} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {}\r\n\r\n", self.token);
-        self.stream.get_mut().write_all(request.as_bytes()).unwrap();
-        let mut head = String::new();
-        while self.stream.read_line(&mut head).unwrap() > "\r\n".len() {}
-        let len = head.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
-        let mut body = vec![0; len.filter(|_| method != "HEAD").unwrap_or(0)];
-        self.stream.read_exact(&mut body).unwrap();
-        (head[9..12].parse().unwrap(), String::from_utf8(body).unwrap())
-    }
-}
-
 impl Client for Http {
     fn put(&mut self, id: &str) {
-        let (status, body) = self.ask("PUT", id);
+        let (status, body) = self.ask("PUT", &format!("cards/{id}"), "").unwrap();
         assert_eq!(status, 200, "{body}");
     }
 }
@@ -257,7 +216,7 @@ fn frame(kind: u8, flags: u8, stream: u32, body: &[u8]) -> Vec<u8> {
 
 impl Grpc {
     fn new(at: SocketAddr) -> Self {
-        let (mut stream, window) = (connect(at), frame(WINDOW_UPDATE, 0, 0, &(1_u32 << 30).to_be_bytes()));
+        let (mut stream, window) = (connect(at).unwrap(), frame(WINDOW_UPDATE, 0, 0, &(1_u32 << 30).to_be_bytes()));
         let greeting = [&b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"[..], &frame(SETTINGS, 0, 0, &[]), &window].concat();
         stream.get_mut().write_all(&greeting).unwrap();
         Self { stream, calls: 0 }

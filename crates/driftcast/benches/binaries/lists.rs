@@ -33,8 +33,10 @@ const IP_AND_UDP_BYTES: u64 = 28;
 /// `bench/cellular.py` measured this for a month with `confirm=15m`, awake all day.
 const IDLE_MONTH_MB: f64 = 4.8;
 const AWAKE_SHARE: f64 = 10.0 / 24.0;
-/// `driftcast-lab lists days` measured this for a day's steps.
-const DAYS_STEPS_MB: f64 = 0.16;
+/// The changes of the 14 hours for which a truck sleeps are made in this many batches.
+const NIGHT_BATCHES: usize = 28;
+/// A list of 1.1 million ids is folded once about 64,000 more have come.
+const ALMOST_A_FOLD: usize = 62_000;
 
 /// Inserts each id into an indexed table of a million, durably, and prints the bytes written and the processor's
 /// milliseconds for each.
@@ -62,6 +64,7 @@ struct Site {
     listed: Vec<String>,
     token: String,
     issuer_at: SocketAddr,
+    truck_at: SocketAddr,
     write_api: SocketAddr,
     api: SocketAddr,
     /// What has crossed the truck's link, both ways.
@@ -70,7 +73,7 @@ struct Site {
 
 pub fn measure(sheet: &mut Sheet) {
     let mut site = Site::new(1_000_000, |rng| format!("{:032x}", rng.u128(..)));
-    let (daemon, _way) = site.start_truck();
+    let (daemon, way) = site.start_truck();
     site.measure_urgent(sheet, &daemon);
     for mode in ["wal", "delete"] {
         let printed = succeeds(Command::new("python3").args(["-c", SQLITE]).arg(site.fleet.path(mode)).arg(mode));
@@ -79,9 +82,15 @@ pub fn measure(sheet: &mut Sheet) {
         sheet.record("  and its processor time", &[figures[1]], "ms", Target::None);
     }
     let _issuer = site.start_issuer("1s");
-    let day_mb = site.measure_day(sheet, &daemon);
-    let fold_mb = site.measure_fold(sheet, &daemon, 100_000);
+    let [day_mb, link_mb] = site.measure_day(sheet, &daemon);
+    let mass_mb = site.measure_fold(sheet, &daemon, 100_000);
+    sheet.record("writes on a day with those too", &[day_mb + mass_mb], "MB", Target::None);
+    site.add("bulk", ALMOST_A_FOLD);
+    site.wait_for_last_id();
+    wait_until("the truck rests", || usage::cpu_percent(&daemon, || sleep(REST)) < 3.0);
+    let fold_mb = site.measure_fold(sheet, &daemon, 5_000);
     sheet.record("writes on a day with a fold", &[day_mb + fold_mb], "MB", Target::AtMost(50.0));
+    let daemon = site.measure_month(sheet, daemon, &way.1, link_mb);
     site.measure_lookups(sheet, daemon);
 }
 
@@ -108,8 +117,21 @@ impl Site {
         succeeds(truck.command("import").arg(fleet.path("parcel")));
         let mut token = driftcast();
         token.args(["list", "token"]).arg(fleet.path("tokens.toml")).args(["bench", "--add=cards", "--remove=cards"]);
-        let (token, [issuer_at, write_api, api]) = (succeeds(&mut token).trim().into(), [(); 3].map(|()| address()));
-        Self { fleet, truck, rng, new_id, listed, token, issuer_at, write_api, api, link_bytes: Arc::default() }
+        let (token, [issuer_at, truck_at, write_api, api]) =
+            (succeeds(&mut token).trim().into(), [(); 4].map(|()| address()));
+        Self {
+            fleet,
+            truck,
+            rng,
+            new_id,
+            listed,
+            token,
+            issuer_at,
+            truck_at,
+            write_api,
+            api,
+            link_bytes: Arc::default(),
+        }
     }
 
     fn start_issuer(&self, batch: &str) -> Process {
@@ -123,16 +145,22 @@ impl Site {
 
     /// Returns its daemon, and its way to the issuer through a gateway.
     fn start_truck(&self) -> (Process, (Process, Tap)) {
-        let (truck_at, gateway_at, link_bytes) = (address(), address(), self.link_bytes.clone());
+        let (gateway_at, link_bytes) = (address(), self.link_bytes.clone());
         let gateway = self.fleet.device("gateway");
         succeeds(gateway.command("import").arg(self.fleet.path("parcel")));
         let gateway = gateway.start(&[udp(address(), &[self.issuer_at]), udp(gateway_at, &[])]);
-        let tap = Tap::between(truck_at, gateway_at, move |_, frame| {
+        let tap = Tap::between(self.truck_at, gateway_at, move |_, frame| {
             link_bytes.fetch_add(frame.len() as u64 + IP_AND_UDP_BYTES, Ordering::Relaxed);
             true
         });
-        let mut command = self.truck.run_command(&[udp(truck_at, &[tap.at]) + "&confirm=15m"]);
-        (self.truck.start_as(command.args(["--memory-mb=32", "--api", &self.api.to_string()])), (gateway, tap))
+        (self.wake_truck(&tap), (gateway, tap))
+    }
+
+    fn wake_truck(&self, tap: &Tap) -> Process {
+        let mut command = self.truck.run_command(&[udp(self.truck_at, &[tap.at]) + "&confirm=15m"]);
+        let daemon = self.truck.start_as(command.args(["--memory-mb=32", "--api", &self.api.to_string()]));
+        wait_until("its API is up", || TcpStream::connect(self.api).is_ok());
+        daemon
     }
 
     /// Makes a change, and returns the list's state after it.
@@ -175,17 +203,40 @@ impl Site {
         sheet.record("  processor time", &[used_s * 1e3 / LONE_ADDITIONS as f64], "ms", Target::AtMost(3.0));
     }
 
-    /// Returns the day's writes in megabytes.
-    fn measure_day(&mut self, sheet: &mut Sheet, daemon: &Process) -> f64 {
+    /// Makes the changes of so many five-minute batches at once.
+    fn change(&mut self, batches: usize) {
+        let state = self.add("urgent", batches);
+        let removed = Vec::from_iter((0..3 * batches).map(|_| self.listed.swap_remove(self.rng.usize(..100_000))));
+        self.post("routine", &state, &json!({ "remove": removed }));
+        self.add("routine", 31 * batches);
+    }
+
+    /// Stops the truck for a night's changes, and adds what it then takes to the waking hours' share of `day_mb`.
+    fn measure_month(&mut self, sheet: &mut Sheet, daemon: Process, tap: &Tap, day_mb: f64) -> Process {
+        daemon.stop();
+        for _ in 0..NIGHT_BATCHES {
+            self.change(14 * 12 / NIGHT_BATCHES);
+            sleep(REST / 2);
+        }
+        let before = self.link_bytes.load(Ordering::Relaxed);
+        let daemon = self.wake_truck(tap);
+        self.wait_for_last_id();
+        sleep(3 * REST);
+        let morning_mb = (self.link_bytes.load(Ordering::Relaxed) - before) as f64 / 1e6;
+        sheet.record("a morning after 14 h of changes: on the link", &[morning_mb], "MB", Target::None);
+        let month_mb = (30.0 * day_mb + IDLE_MONTH_MB) * AWAKE_SHARE + 30.0 * morning_mb;
+        sheet.record("a cellular month, awake 10 h a day", &[month_mb], "MB", Target::AtMost(15.0));
+        daemon
+    }
+
+    /// Returns the day's writes and the bytes on its link, in megabytes.
+    fn measure_day(&mut self, sheet: &mut Sheet, daemon: &Process) -> [f64; 2] {
         self.add("routine", 1);
         self.wait_for_last_id();
         let totals = |site: &Self| [usage::written_bytes(daemon), site.link_bytes.load(Ordering::Relaxed) as f64];
         let before = totals(self);
         for _ in 0..BATCHES {
-            let state = self.add("urgent", 1);
-            let removed = Vec::from_iter((0..3).map(|_| self.listed.swap_remove(self.rng.usize(..100_000))));
-            self.post("routine", &state, &json!({ "remove": removed }));
-            self.add("routine", 31);
+            self.change(1);
             self.wait_for_last_id();
             // By then a gateway has closed any link that it opened, as it would between real batches.
             sleep(REST / 2);
@@ -193,10 +244,7 @@ impl Site {
         let [written_mb, link_mb] = [0, 1].map(|it| (totals(self)[it] - before[it]) * 288.0 / BATCHES as f64 / 1e6);
         sheet.record("a day of 10,000 changes: writes", &[written_mb], "MB", Target::AtMost(50.0));
         sheet.record("  on the link", &[link_mb], "MB", Target::None);
-        // The changes of the other hours come all at once, and cost little more than their steps.
-        let month_mb = (30.0 * link_mb + IDLE_MONTH_MB) * AWAKE_SHARE + 30.0 * DAYS_STEPS_MB * (1.0 - AWAKE_SHARE);
-        sheet.record("a cellular month of them, awake 10 h a day", &[month_mb], "MB", Target::AtMost(15.0));
-        written_mb
+        [written_mb, link_mb]
     }
 
     /// `count` ids must be enough for a fold. Returns its writes in megabytes.
@@ -208,6 +256,7 @@ impl Site {
         wait_until("the truck rests", || usage::cpu_percent(daemon, || sleep(REST)) < 3.0);
         let written_mb = (usage::written_bytes(daemon) - before[0]) / 1e6;
         let link_mb = (self.link_bytes.load(Ordering::Relaxed) as f64 - before[2]) / 1e6;
+        assert!(written_mb > 10.0, "the list was not folded");
         sheet.record(&format!("{count} ids at once, and a fold: writes"), &[written_mb], "MB", Target::None);
         sheet.record("  processor time", &[usage::cpu_s(daemon) - before[1]], "s", Target::None);
         sheet.record("  on the link", &[link_mb], "MB", Target::None);

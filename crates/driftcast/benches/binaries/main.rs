@@ -2,7 +2,7 @@
 //!
 //! The parts are `transfer`, `footprint`, `small`, `junk`, `publish`, `changes`, `week`, `lists`, `cards`,
 //! `gateway`, `bulk`, `sharing`,
-//! `paths`, `million`, `day` and `drawing`. Every bundle that arrives is compared with the one that was published.
+//! `paths`, `million`, `day`, `job` and `drawing`. Every bundle that arrives is compared with the one that was published.
 //! The exit code is 1 if a target is missed.
 
 mod bulk;
@@ -12,6 +12,7 @@ mod footprint;
 mod junk;
 mod links;
 mod lists;
+mod machines;
 mod million;
 mod publish;
 #[path = "../../tests/program/links/rigs/mod.rs"]
@@ -115,6 +116,7 @@ fn main() -> ExitCode {
         ("paths", links::measure_paths),
         ("million", million::measure),
         ("day", million::day::measure),
+        ("job", million::job::measure),
         ("drawing", drawing::measure),
     ];
     let chosen: Vec<_> = std::env::args().skip(1).filter(|arg| arg != "--bench").collect();

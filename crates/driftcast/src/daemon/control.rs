@@ -204,11 +204,8 @@ fn answer(client: &UnixStream, socket: &str, proof: Option<String>, handle: &Han
             Vec::new()
         }
         Request::Import => {
-            let report = handle.import(OpenParcel::read(RealDisk::blob(file.context("no file came")?)?)?)?;
-            handle.wait_until_idle();
-            handle.with_node(|node, now| node.flush(now))?;
-            handle.wait_until_idle();
-            serde_json::to_vec(&report)?
+            let parcel = OpenParcel::read(RealDisk::blob(file.context("no file came")?)?)?;
+            serde_json::to_vec(&handle.import_and_save(parcel)?)?
         }
         Request::Receipts => serde_json::to_vec(&handle.with_node(|node, now| node.ask_for_receipts(now).cloned())?)?,
         Request::Export => return Ok(Body::Parcel(handle.export()?.second_hand())),

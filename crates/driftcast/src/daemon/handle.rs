@@ -12,6 +12,8 @@ use driftcast_core::node::{Coverage, Event, ImportReport, Node, RETRY_US, Status
 use driftcast_core::parcel::OpenParcel;
 use driftcast_core::patch::list::Id;
 use driftcast_core::payload::PayloadSpec;
+use driftcast_core::secret::Secrets;
+use driftcast_core::storage::Storage;
 use driftcast_core::{ClassName, Now};
 use driftcast_store::{Store, locked};
 
@@ -176,6 +178,15 @@ impl Handle {
         self.caller.ask(PARCEL_LIMIT, |relay, now| relay.node.import(now, parcel))
     }
 
+    /// As [`Self::import`], and waits until all that came of it is on the disk.
+    pub(crate) fn import_and_save(&self, parcel: OpenParcel) -> Result<ImportReport> {
+        let report = self.import(parcel)?;
+        self.wait_until_idle();
+        self.with_node(|node, now| node.flush(now))?;
+        self.wait_until_idle();
+        Ok(report)
+    }
+
     /// Everything that the node could pass on. The payloads are hashed on the caller's thread. It waits for
     /// up to ten seconds for those that have arrived and are not stored yet, since links already pass them on.
     pub fn export(&self) -> Result<OpenParcel> {
@@ -231,6 +242,10 @@ impl Handle {
 impl Source for Handle {
     fn status(&self) -> Result<Status> {
         self.with_node(|node, now| node.status(now))
+    }
+
+    fn secrets(&self) -> Secrets {
+        self.storage.secrets()
     }
 
     fn report_damage(&self) {

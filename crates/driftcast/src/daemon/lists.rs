@@ -11,6 +11,7 @@ use anyhow::Result;
 use driftcast_core::lists::{Answer, Doubt, ListReader, Verdict};
 use driftcast_core::node::Status;
 use driftcast_core::patch::list::Id;
+use driftcast_core::secret::Secrets;
 use driftcast_core::{ClassName, MAX_CLASSES, Uptime, Version};
 use driftcast_store::{Disk, Paths, RealDisk, locked};
 
@@ -28,6 +29,9 @@ const PAUSE: Duration = Duration::from_millis(2);
 /// Where lookups learn which versions are active.
 pub(crate) trait Source {
     fn status(&self) -> Result<Status>;
+
+    /// What the files of secret lists are checked with.
+    fn secrets(&self) -> Secrets;
 
     /// Tells the daemon that a file is not what it should be.
     fn report_damage(&self);
@@ -125,7 +129,9 @@ impl Lists {
             let read = (self.news.load(Ordering::Acquire), uptime());
             let status = source.status();
             if let Ok(status) = &status {
-                view.reader.follow(status, |class| RealDisk.open(&self.paths.active(class)));
+                let has_secrets = status.classes.values().any(|class| class.secret.is_some());
+                let secrets = if has_secrets { source.secrets() } else { Default::default() };
+                view.reader.follow(status, &secrets, |class| RealDisk.open(&self.paths.active(class)));
                 view.read = Some(read);
             }
             view.failure = status.err().map(|error| format!("{error:#}"));

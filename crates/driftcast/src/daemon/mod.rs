@@ -1,6 +1,7 @@
 //! The daemon: one thread drives the core's node and the links, and never waits for the store or a
 //! solve. Those run as jobs on other threads, and everyone else reaches the node by a [`Handle`].
 
+pub(crate) mod contention;
 pub mod control;
 mod handle;
 mod lanes;
@@ -99,12 +100,11 @@ impl Daemon {
         let links = links.into_iter().map(|spec| Link::new(spec, &paths.data, &waker, clock.now()));
         let links = links.collect::<Result<Vec<_>>>()?;
 
-        let (store, recovered) = Store::open_from(
-            Arc::new(RealDisk),
-            &paths,
-            &TrustFile { newest, ..trust.into() },
-            config.storage_cap_bytes,
-        )?;
+        let trust = TrustFile { newest, ..trust.into() };
+        let (store, recovered) = contention::outwait_lock(|| {
+            control::refuse_daemon(&paths.data)?;
+            Ok(Store::open_from(Arc::new(RealDisk), &paths, &trust, config.storage_cap_bytes)?)
+        })?;
         store.repairs().iter().for_each(|repair| warn!("{repair}"));
         let _ = store.lock_data().map(|()| crate::link::keep_spares(&paths.data));
         let store = Arc::new(store);

@@ -289,14 +289,16 @@ impl Relay {
 
 fn log(event: &Event) {
     match event {
-        Event::Activated { class, version } => info!("{class}: version {version} is active"),
+        Event::Activated { class, version } => info!("{}: version {version} is active", class.shown()),
+        Event::Retired { class } if class.list_of().is_some() => {}
         Event::Retired { class } => {
             info!("{class}: the class is retired or no longer taken, and its bundle is removed")
         }
         Event::Withdrawn { class } => {
+            let class = class.shown();
             warn!("{class}: the active bundle was damaged or unreadable; it is withdrawn and will be fetched again")
         }
-        Event::Learned { release } => info!("{}: version {} is announced", release.class, release.version),
+        Event::Learned { release } => info!("{}: version {} is announced", release.class.shown(), release.version),
         Event::Rotated { epoch } => info!("the fleet's keys are now those of epoch {epoch}"),
         Event::EditionMinted => {}
         Event::Contradicted => warn!(

@@ -9,7 +9,7 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::RecvTimeoutError;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use driftcast_core::node::Event;
 
@@ -32,14 +32,15 @@ pub fn start(active: PathBuf, handle: Handle) -> io::Result<()> {
     let events = handle.subscribe();
     let (floor, caller) = (handle.store().paths().floor.clone(), handle.caller);
     // Whatever came between the store's opening and now counts as new.
-    let (mut known, mut known_names) = (marks(&active), Default::default());
+    let (mut known, mut known_names, mut growing) = (marks(&active), Default::default(), BTreeMap::new());
     let watch = move || {
         loop {
             let event = events.recv_timeout(LOOK_EVERY);
             if let Err(RecvTimeoutError::Disconnected) = event {
                 return;
             }
-            let seen = marks(&active);
+            let mut seen = marks(&active);
+            put_off_growth(&mut growing, &known, &mut seen, event.as_deref().ok());
             let names: Vec<_> = seen.keys().chain(marks(&floor).keys()).cloned().collect();
             // A floor that is mounted over another has the same names.
             let place = std::fs::metadata(&floor).map(|dir| (dir.dev(), dir.ino())).ok();
@@ -54,6 +55,20 @@ pub fn start(active: PathBuf, handle: Handle) -> io::Result<()> {
         }
     };
     super::thread("sentry").spawn(watch).map(drop)
+}
+
+/// A list grows in place a few syncs before its activation is reported, and suspecting that would have every file hashed.
+/// So a file that has grown passes for unchanged until `event` is that report, or until the next look.
+fn put_off_growth(growing: &mut BTreeMap<OsString, Instant>, known: &Marks, seen: &mut Marks, event: Option<&Event>) {
+    let earlier = std::mem::take(growing);
+    for (name, (mark, old)) in seen.iter_mut().filter_map(|(name, mark)| Some((name, (mark, known.get(name)?)))) {
+        let is_reported = matches!(event, Some(Event::Activated { class, .. }) if name == class.as_str());
+        let since = earlier.get(name).copied().unwrap_or_else(Instant::now);
+        if mark.inode == old.inode && mark.len > old.len && !is_reported && since.elapsed() < LOOK_EVERY {
+            *mark = *old;
+            growing.insert(name.clone(), since);
+        }
+    }
 }
 
 /// Whether a file has changed in a way that `event` does not explain. `known` becomes `seen`.
@@ -91,6 +106,26 @@ mod tests {
     use driftcast_core::Version;
 
     use super::*;
+
+    #[test]
+    fn growth_is_suspect_only_if_no_activation_follows_in_time() {
+        let file =
+            |len| Marks::from([("cards".into(), Mark { inode: 1, len, changed: (len as i64, 1), written: (0, 0) })]);
+        let activated = Event::Activated { class: "cards".parse().unwrap(), version: Version(1) };
+        let (mut known, mut growing) = (file(10), BTreeMap::new());
+        let mut look = |growing: &mut _, len, event| {
+            let mut seen = file(len);
+            put_off_growth(growing, &known, &mut seen, event);
+            is_suspect(&mut known, seen, event)
+        };
+        assert!(![(20, None), (20, Some(&activated)), (30, None)].into_iter().any(|(len, event)| look(
+            &mut growing,
+            len,
+            event
+        )));
+        growing.values_mut().for_each(|since| *since -= LOOK_EVERY);
+        assert!(look(&mut growing, 30, None));
+    }
 
     #[test]
     fn damage_between_an_activation_and_its_report_is_noticed_and_the_activation_itself_is_not() {

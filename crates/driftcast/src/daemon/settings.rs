@@ -118,9 +118,19 @@ pub fn remember(dir: &Path, paths: &Paths, config: &Profile, is_named: bool) -> 
 
 /// No damage leaves well-formed JSON with none of our names in it.
 fn refuse_foreign(path: &Path) -> Result<()> {
-    let json = files::read(path, MAX_SETTINGS_BYTES).unwrap_or_default();
-    let fields: serde_json::Map<_, _> = serde_json::from_slice(&json).unwrap_or_default();
+    let fields = fields(path);
     let is_ours = fields.is_empty() || ["checksum", "storage_cap_mb"].iter().any(|name| fields.contains_key(*name));
     ensure!(is_ours, "{} is another program's; move it away", path.display());
     Ok(())
+}
+
+/// Whether `dir` has an issuer's settings, whose file has the same name as a device's.
+pub fn are_an_issuers(dir: &Path) -> bool {
+    let fields = fields(&path(dir));
+    ["format", "mtu"].iter().all(|name| fields.contains_key(*name))
+}
+
+/// It is empty unless the file has a JSON object.
+fn fields(path: &Path) -> serde_json::Map<String, serde_json::Value> {
+    serde_json::from_str(&files::read_text(path, MAX_SETTINGS_BYTES).unwrap_or_default()).unwrap_or_default()
 }

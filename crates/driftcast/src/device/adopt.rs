@@ -10,14 +10,14 @@ use clap::Args;
 use driftcast_store::{Adoption, RealDisk, Store};
 
 use super::owner::{MakesFloor, as_owner};
-use super::{Place, carry};
+use super::{DeviceDir, carry};
 use crate::config::Rereader;
 use crate::daemon::control;
 
 #[derive(Debug, Args)]
 pub struct AdoptArgs {
     #[command(flatten)]
-    place: Place,
+    place: DeviceDir,
 
     /// After a restore or a lost floor: a parcel that `issuer export` wrote after the device last received anything. Give the
     /// issuer's, and that of each delegate of its classes

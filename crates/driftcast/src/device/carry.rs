@@ -6,7 +6,7 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use driftcast_core::node::{Carriage, ClassState, ClassStatus, ImportReport, RolloutState, Status};
@@ -14,21 +14,20 @@ use driftcast_core::parcel::OpenParcel;
 use driftcast_core::statement::{Kind, Release, ReleaseBody};
 use driftcast_core::storage::Recovered;
 use driftcast_core::{ClassName, Version};
-use driftcast_store::{Disbelief, Paths, RealDisk, Store, StoreError, inspect, settle};
+use driftcast_store::{Disbelief, Paths, RealDisk, Store, inspect, settle};
 
 use super::owner::{MakesFloor, as_owner};
 use super::place::{has_entries, has_floor, last_config};
 use super::rollout_text::sentence;
 use super::terms::Terms;
-use super::{CarryArgs, Place};
+use super::{CarryArgs, DeviceDir};
 use crate::config::Rereader;
+use crate::daemon::contention::outwait_lock;
 use crate::daemon::control::{self, Request};
-use crate::daemon::{Clock, memory_limit_bytes, settings, start_node};
+use crate::daemon::{Clock, Handle, memory_limit_bytes, settings, start_node};
 use crate::services::checks::{CheckArgs, Checker};
 
 pub const PATIENCE: Duration = Duration::from_secs(300);
-/// A daemon that is starting or stopping has the store's lock, and does not answer. An import waits this long for that to end.
-const START_LIMIT: Duration = Duration::from_secs(5);
 /// A parcel from a pipe is copied to a temporary file, since it is read twice. This is four times the default cap.
 const MAX_PIPED_BYTES: u64 = 1_000_000_000;
 
@@ -38,15 +37,43 @@ enum Source {
     File(File),
     /// Parcels that the operator calls newer than all that the stopped device ever had.
     Newest,
+    /// One parcel, for a daemon in this process.
+    Within(Handle),
+}
+
+impl Source {
+    /// A host's output is its own, so there the line goes to the log.
+    fn say(&self, line: String) {
+        match self {
+            Self::Within(_) => tracing::info!("{line}"),
+            _ => println!("{line}"),
+        }
+    }
+
+    fn warn(&self, line: &str) {
+        match self {
+            Self::Within(_) => tracing::warn!("{line}"),
+            _ => eprintln!("warning: {line}"),
+        }
+    }
 }
 
 pub fn import(args: &CarryArgs, rereader: Rereader) -> Result<()> {
     let (file, parcel) = open(&args.file)?;
-    bring(&args.place, &Source::File(file), &parcel, &args.file.display().to_string(), rereader)
+    bring(&args.place, &Source::File(file), &parcel, &args.file.display().to_string(), terms(&args.place, rereader)?)
+}
+
+/// As [`import`], into the `daemon` that runs in this process.
+pub fn import_within(place: &DeviceDir, daemon: &Handle, file: &Path) -> Result<()> {
+    bring(place, &Source::Within(daemon.clone()), &open(file)?.1, &file.display().to_string(), None)
+}
+
+fn terms(place: &DeviceDir, rereader: Rereader) -> Result<Option<Terms>> {
+    place.config.as_deref().map(|file| Terms::read(rereader, file)).transpose()
 }
 
 /// Imports the parcels together, since a delegate's heartbeat counts only beside the issuer's.
-pub fn import_newest(place: &Place, files: &[PathBuf], rereader: Rereader) -> Result<()> {
+pub fn import_newest(place: &DeviceDir, files: &[PathBuf], rereader: Rereader) -> Result<()> {
     let mut all = OpenParcel { statements: Vec::new(), payloads: Vec::new() };
     for file in files {
         let (_, parcel) = open(file)?;
@@ -59,7 +86,7 @@ pub fn import_newest(place: &Place, files: &[PathBuf], rereader: Rereader) -> Re
         all.statements.extend(parcel.statements);
         all.payloads.extend(parcel.payloads);
     }
-    bring(place, &Source::Newest, &all, "the parcels", rereader)
+    bring(place, &Source::Newest, &all, "the parcels", terms(place, rereader)?)
 }
 
 fn open(path: &Path) -> Result<(File, OpenParcel)> {
@@ -70,12 +97,11 @@ fn open(path: &Path) -> Result<(File, OpenParcel)> {
 }
 
 /// Fails unless all that `parcel` brings has taken effect. Errors call it `named`.
-fn bring(place: &Place, source: &Source, parcel: &OpenParcel, named: &str, rereader: Rereader) -> Result<()> {
-    let terms = place.config.as_deref().map(|file| Terms::read(rereader, file)).transpose()?;
+fn bring(place: &DeviceDir, source: &Source, parcel: &OpenParcel, named: &str, terms: Option<Terms>) -> Result<()> {
     let mut brought: BTreeMap<_, _> = releases(parcel).into_iter().map(|it| (it.class.clone(), it)).collect();
     let (report, status) =
         take_all(place, terms.as_ref(), source, parcel, &brought).with_context(|| format!("cannot import {named}"))?;
-    println!("{} statements were new, and {} were known or superseded", report.accepted, report.not_newer);
+    source.say(format!("{} statements were new, and {} were known or superseded", report.accepted, report.not_newer));
     // The report has any fault with the retirement of a class that the device never had.
     let has_had =
         |name: &ClassName| status.classes.get(name).is_some_and(|it| it.version.or(it.newest_version).is_some());
@@ -83,6 +109,8 @@ fn bring(place: &Place, source: &Source, parcel: &OpenParcel, named: &str, rerea
     // Only the disk can say what has happened. The node knows why something has not.
     let saved = place.inspect_running()?.state;
     let mut faults = unrelayed(place, parcel, &status, &saved);
+    let mut shown = status.clone();
+    shown.merge_lists();
     for (name, class) in &status.classes {
         let is_missed = |release: &&ReleaseBody| {
             class.state != ClassState::Relaying && !saved.active.iter().any(|active| stands_for(active, release))
@@ -90,16 +118,20 @@ fn bring(place: &Place, source: &Source, parcel: &OpenParcel, named: &str, rerea
         match brought.get(name).filter(is_missed) {
             _ if matches!(source, Source::Newest) && class.state == ClassState::Waiting => faults.push(format!(
                 "{name} still waits, since these parcels do not show which version is its newest. Give the issuer's \
-                 newest parcel together with that of each delegate of {name}"
+                 newest parcel together with that of each delegate of {name}",
+                name = name.shown()
             )),
             Some(release) => {
                 faults.push(format!(
-                    "{name}: version {} is not active: {}",
+                    "{}: version {} is not active: {}",
+                    name.shown(),
                     release.version,
                     cause(release, class, &status)
                 ));
             }
-            None => println!("{name}: {}", outcome(class)),
+            None => {
+                shown.classes.get(name).into_iter().for_each(|class| source.say(format!("{name}: {}", outcome(class))))
+            }
         }
         if let Some(rollout) = &class.rollout {
             let is_brought = brought.get(name).is_some_and(|release| release.top_version() == rollout.version);
@@ -110,30 +142,33 @@ fn bring(place: &Place, source: &Source, parcel: &OpenParcel, named: &str, rerea
                 RolloutState::Fetching | RolloutState::Rejected | RolloutState::Blocked if is_brought => {
                     faults.push(said)
                 }
-                _ => println!("{said}"),
+                _ => source.say(said),
             }
         }
     }
     let taken = last_config(&place.data).config.classes;
     let is_unknown =
         |name: &&ClassName| !status.classes.contains_key(*name) && taken.as_ref().is_none_or(|all| name.is_among(all));
-    faults.extend(brought.keys().filter(is_unknown).map(|name| format!("{name}: its release was not accepted")));
+    faults.extend(
+        brought.keys().filter(is_unknown).map(|name| format!("{}: its release was not accepted", name.shown())),
+    );
     if saved.trust.epoch() < status.epoch || (report.accepted > 0 && faults.is_empty() && brought.is_empty()) {
         faults.extend(status.storage_trouble.iter().map(|trouble| format!("the file's news is not saved: {trouble}")));
     } else if let Some(trouble) = status.storage_trouble.as_ref().filter(|_| faults.is_empty()) {
-        eprintln!("warning: {trouble}");
+        source.warn(trouble);
     }
     if let Some(reason) = report.refused.first() {
         let hint = "is the file from before a rotation, or from another fleet?";
         faults.insert(0, format!("{} statements were refused; {hint} The first: {reason}", report.refused.len()));
     }
+    faults.dedup();
     ensure!(faults.is_empty(), "{}", faults.join("\n"));
     Ok(())
 }
 
 /// The parcel's revocations that the device only relays, and had no room for. A class that merely had one long ago may be
 /// left out to keep to the cap.
-fn unrelayed(place: &Place, parcel: &OpenParcel, status: &Status, saved: &Recovered) -> Vec<String> {
+fn unrelayed(place: &DeviceDir, parcel: &OpenParcel, status: &Status, saved: &Recovered) -> Vec<String> {
     let node = LazyCell::new(|| Clock::default().start_node_as(last_config(&place.data), saved.clone(), 0));
     let fault = |release: ReleaseBody| {
         let (name, urgent) = (&release.class, release.urgent);
@@ -168,7 +203,7 @@ fn stands_for(active: &Release, release: &ReleaseBody) -> bool {
 /// A node reads each payload at most once, and may want one only later: when it has found damage, or another class has
 /// left room. So the parcel is offered again for as long as that helps. The report is that of the first time.
 fn take_all(
-    place: &Place,
+    place: &DeviceDir,
     terms: Option<&Terms>,
     source: &Source,
     parcel: &OpenParcel,
@@ -199,25 +234,23 @@ fn take_all(
 
 /// Offers the parcel once. Returns the node's status when it has done all that it can.
 fn take_in(
-    place: &Place,
+    place: &DeviceDir,
     terms: Option<&Terms>,
     source: &Source,
     parcel: &OpenParcel,
 ) -> Result<(ImportReport, Status)> {
-    let began = Instant::now();
-    loop {
-        match offer(place, terms, source, parcel.clone()) {
-            Err(error)
-                if matches!(error.downcast_ref(), Some(StoreError::InUse { .. })) && began.elapsed() < START_LIMIT =>
-            {
-                std::thread::sleep(START_LIMIT / 50);
-            }
-            outcome => return outcome,
-        }
-    }
+    outwait_lock(|| offer(place, terms, source, parcel.clone()))
 }
 
-fn offer(place: &Place, terms: Option<&Terms>, source: &Source, parcel: OpenParcel) -> Result<(ImportReport, Status)> {
+fn offer(
+    place: &DeviceDir,
+    terms: Option<&Terms>,
+    source: &Source,
+    parcel: OpenParcel,
+) -> Result<(ImportReport, Status)> {
+    if let Source::Within(daemon) = source {
+        return Ok((daemon.import_and_save(parcel)?, super::report(place)?.status));
+    }
     if let Source::File(file) = source {
         probe(place)?;
         if let Some(terms) = terms.filter(|_| control::is_listening(&place.data)) {
@@ -274,7 +307,7 @@ fn outcome(class: &ClassStatus) -> String {
 }
 
 /// A paused daemon is found out by a quick question, before the long wait for a large one.
-pub fn probe(place: &Place) -> Result<()> {
+pub fn probe(place: &DeviceDir) -> Result<()> {
     control::call(&place.data, Request::Status, Duration::from_secs(10)).map(drop)
 }
 

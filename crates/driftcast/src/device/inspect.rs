@@ -6,14 +6,14 @@ use anyhow::{Context, Result};
 use driftcast_core::node::{ClassState, ClassStatus, Node, Status};
 use driftcast_store::{Disk, RealDisk, blind_spot};
 
-use super::place::{Place, last_config};
+use super::place::{DeviceDir, last_config};
 use crate::daemon::control::{self, Request};
 use crate::daemon::{Clock, DaemonState, Report, start_node};
 
 /// A daemon answers in under a millisecond unless it is paused or its machine is overwhelmed.
 const PATIENCE: Duration = Duration::from_secs(2);
 
-pub fn report(place: &Place) -> Result<Report> {
+pub fn report(place: &DeviceDir) -> Result<Report> {
     let mut live = match control::call(&place.data, Request::Status, PATIENCE) {
         Ok(Some(json)) => {
             serde_json::from_slice::<Report>(&json).context("the daemon is of another release; restart it")?
@@ -52,13 +52,18 @@ pub fn report(place: &Place) -> Result<Report> {
 }
 
 /// What a daemon would say if it were started now.
-fn from_disk(place: &Place, daemon: DaemonState) -> Result<Report> {
+fn from_disk(place: &DeviceDir, daemon: DaemonState) -> Result<Report> {
     let found = if daemon == DaemonState::Running { place.inspect_running() } else { place.inspect() }?;
     let (paths, mut clock) = (place.paths()?, Clock::default());
     let (node, now) = (start_node(&mut clock, &paths, last_config(&place.data), found.state)?, clock.now());
     let floor_trouble =
         found.disbelief.map(|disbelief| disbelief.explain(&paths)).or_else(|| blind_spot(&RealDisk, &paths));
     let mut report = Report { storage_used_bytes: found.used_bytes, floor_trouble, ..Report::of(&node, now, daemon) };
+    for release in found.still_read {
+        if let Some(class) = report.status.classes.get_mut(&release.class) {
+            class.missing_urgent_version.take_if(|urgent| *urgent <= release.urgent);
+        }
+    }
     if let Some(free_bytes) = RealDisk.free_bytes(&paths.data).filter(|_| daemon != DaemonState::Running) {
         note_full_disk(&mut report.status, &node, free_bytes);
     }

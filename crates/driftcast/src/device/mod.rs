@@ -3,6 +3,7 @@
 mod adopt;
 mod carry;
 mod check;
+pub mod embedded;
 mod export;
 mod foreign;
 mod inspect;
@@ -21,12 +22,13 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use driftcast_core::ClassName;
-use driftcast_core::statement::GroupName;
-use driftcast_store::{Enrolment, RealDisk, Store};
+use driftcast_core::secret::DeviceKey;
+use driftcast_core::statement::{GroupName, TrustFile};
+use driftcast_store::{Enrolment, Paths, RealDisk, Store};
 use tracing::level_filters::LevelFilter;
 
 pub use inspect::report;
-pub use place::{Place, has_entries, has_marker};
+pub use place::{DeviceDir, has_entries, has_marker};
 
 use self::adopt::AdoptArgs;
 use self::owner::{MakesFloor, as_owner};
@@ -35,6 +37,7 @@ use crate::config::Rereader;
 use crate::daemon::{control, settings};
 use crate::files;
 use crate::link::LinkArgs;
+use crate::logging::LogFormat;
 use crate::services::{ApiArgs, checks::CheckArgs, hooks::HookArgs};
 
 const DEFAULT_STORAGE_CAP_MB: u64 = 256;
@@ -60,11 +63,15 @@ pub enum Command {
 #[derive(Debug, Args)]
 pub struct InitArgs {
     #[command(flatten)]
-    pub place: Place,
+    pub place: DeviceDir,
 
     /// The fleet's trust.json, from the issuer
     #[arg(long, value_name = "FILE")]
     pub trust: PathBuf,
+
+    /// This device's key for secret classes, from `issuer device-key`. The device keeps a copy, in place of any other
+    #[arg(long, value_name = "FILE")]
+    pub key: Option<PathBuf>,
 
     #[command(flatten)]
     pub keep: Keep,
@@ -76,7 +83,7 @@ pub struct InitArgs {
 #[derive(Debug, Args)]
 pub struct RunArgs {
     #[command(flatten)]
-    pub place: Place,
+    pub place: DeviceDir,
 
     /// The fleet's trust.json, from the issuer
     #[arg(long, value_name = "FILE")]
@@ -111,6 +118,9 @@ pub struct RunArgs {
 
     #[arg(from_global)]
     pub log: LevelFilter,
+
+    #[arg(from_global)]
+    pub log_format: LogFormat,
 }
 
 /// What a device keeps.
@@ -133,7 +143,7 @@ pub struct Keep {
 #[derive(Debug, Args)]
 pub struct CarryArgs {
     #[command(flatten)]
-    pub place: Place,
+    pub place: DeviceDir,
 
     /// The file that is carried
     pub file: PathBuf,
@@ -154,19 +164,41 @@ impl Command {
     }
 }
 
-fn init(args: &InitArgs) -> Result<()> {
-    let file = files::read_trust_file(&args.trust)?;
-    args.checks.validate(&args.keep.class)?;
-    let paths = args.place.paths_to_claim(&args.trust)?;
-    let enrolment = as_owner(&paths, MakesFloor(args.place.has_chosen(&paths)), |reached| {
+/// The files that `init` is given.
+struct Papers {
+    trust: TrustFile,
+    key: Option<DeviceKey>,
+}
+
+impl InitArgs {
+    /// Checks the arguments, and changes nothing.
+    fn read(&self) -> Result<(Papers, Paths)> {
+        let trust = files::read_trust_file(&self.trust)?;
+        let key = self.key.as_deref().map(files::read_device_key).transpose()?;
+        self.checks.validate(&self.keep.class)?;
+        Ok((Papers { trust, key }, self.place.paths_to_claim(&self.trust)?))
+    }
+
+    /// This process has `reached` the device that the user calls `paths`.
+    fn enrol(&self, papers: &Papers, paths: &Paths, reached: &Paths) -> Result<Enrolment> {
         control::refuse_daemon(&reached.data)?;
-        let enrolment = Store::enrol_from(&RealDisk, reached, &file)?;
-        settings::remember(&reached.data, &paths, &args.keep.config(), args.place.floor.is_some())?;
-        args.checks.remember(&reached.data)?;
+        let enrolment = Store::enrol_from(&RealDisk, reached, &papers.trust)?;
+        if let Some(key) = &papers.key {
+            Store::give_key(&RealDisk, reached, key)?;
+            crate::services::api::token::make(&reached.data)?;
+        }
+        settings::remember(&reached.data, paths, &self.keep.config(), self.place.floor.is_some())?;
+        self.checks.remember(&reached.data)?;
         crate::link::keep_spares(&reached.data);
         Ok(enrolment)
-    })?;
-    let (data, floor, fleet) = (paths.data.display(), paths.floor.display(), file.trust.fleet());
+    }
+}
+
+fn init(args: &InitArgs) -> Result<()> {
+    let (papers, paths) = args.read()?;
+    let makes_floor = MakesFloor(args.place.has_chosen(&paths));
+    let enrolment = as_owner(&paths, makes_floor, |reached| args.enrol(&papers, &paths, reached))?;
+    let (data, floor, fleet) = (paths.data.display(), paths.floor.display(), papers.trust.trust.fleet());
     match enrolment {
         Enrolment::Fresh => println!("{data} is enrolled in fleet {fleet}; its floor is in {floor}"),
         Enrolment::AlreadyEnrolled => println!("{data} was already enrolled in fleet {fleet}, and keeps its floor"),

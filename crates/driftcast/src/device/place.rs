@@ -1,12 +1,10 @@
 //! Where a device keeps its state.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
 use clap::Args;
 use driftcast_core::node::{Config, Profile};
-use driftcast_issuer::Issuer;
 use driftcast_store::{Inspection, Paths, RealDisk, inspect, inspect_running};
 
 use super::{DEFAULT_STORAGE_CAP_MB, Keep, foreign};
@@ -14,7 +12,7 @@ use crate::daemon::settings::{self, Saved};
 
 /// Where a device keeps its state.
 #[derive(Clone, Debug, Args)]
-pub struct Place {
+pub struct DeviceDir {
     /// The device's data directory
     pub data: PathBuf,
 
@@ -49,14 +47,14 @@ impl Keep {
     }
 }
 
-impl Place {
+impl DeviceDir {
     /// Refuses settings of a newer format, which may name another floor. All that opens the store starts here.
     pub fn paths(&self) -> Result<Paths> {
         let data = self.data.display();
         ensure!(!self.data.is_file(), "{data} is a file; give the device's data directory");
         // Each has a `settings.json`, and the device's would replace the issuer's.
         ensure!(
-            Issuer::open(Arc::new(RealDisk), &self.data).is_err(),
+            !settings::are_an_issuers(&self.data),
             "{data} is an issuer's directory; use `driftcast issuer` on it, and give a device a directory of its own"
         );
         let saved = match settings::read(&self.data)? {

@@ -74,7 +74,7 @@ fn serve(setup: Setup, newest: Vec<Release>, mut args: RunArgs, rereader: Reread
     outcome
 }
 
-fn remember(args: &RunArgs, daemon: Handle) -> Result<retry::Kept> {
+pub fn remember(args: &RunArgs, daemon: Handle) -> Result<retry::Kept> {
     let (data, checks, hooks) = (args.place.data.clone(), args.checks.clone(), args.hooks.clone());
     let files = vec![checks::settings_path(&data), hooks::list_path(&data)];
     retry::keep_made("for now, other commands do not know this daemon's checks and hooks", files, move || {
@@ -96,6 +96,7 @@ fn reread(rereader: Rereader, old: &RunArgs, [first, known]: [&Trust; 2]) -> Res
         ("memory-mb", new.memory_mb == old.memory_mb),
         ("battery", new.battery == old.battery),
         ("log", new.log == old.log),
+        ("log-format", new.log_format == old.log_format),
     ])?;
     let (setup, newest) = setup(&new)?;
     let (trust, file) = (&setup.trust, new.trust.display());

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::Args;
 
-use super::Place;
+use super::DeviceDir;
 use super::inspect::report;
 use crate::services::api::Overview;
 
@@ -17,7 +17,7 @@ const TOO_OLD: u8 = 2;
 #[derive(Debug, Args)]
 pub struct StatusArgs {
     #[command(flatten)]
-    place: Place,
+    place: DeviceDir,
 
     /// Print JSON, for programs
     #[arg(long)]

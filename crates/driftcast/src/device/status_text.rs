@@ -121,6 +121,7 @@ fn class_row(name: &str, class: &ClassStatus) -> [String; 8] {
         ClassState::Recovering => "recovering",
         ClassState::Waiting => "waiting",
         ClassState::NoRoom => "no-room",
+        ClassState::NoKey => "no-key",
         ClassState::Rejected => "rejected",
         ClassState::Relaying => "relaying",
         ClassState::Disputed => "disputed",

@@ -13,7 +13,7 @@ use rustix::fs::{MemfdFlags, memfd_create};
 
 use super::carry::PATIENCE;
 use super::place::{last_config, refuse_damaged_settings};
-use super::{Keep, Place};
+use super::{DeviceDir, Keep};
 use crate::config::Rereader;
 use crate::daemon::control::{self, Request};
 use crate::daemon::settings::{self, Saved};
@@ -72,7 +72,7 @@ impl Terms {
 
     /// Fails if the running daemon could activate what these terms rule out. It goes by its own settings, but is
     /// given the roots that it lacks.
-    pub fn require_of_daemon(&self, place: &Place) -> Result<()> {
+    pub fn require_of_daemon(&self, place: &DeviceDir) -> Result<()> {
         let (checks, status) = (CheckArgs::recall(&place.data)?, super::report(place)?.status);
         let changed = crate::services::changed([
             ("class", self.has_classes_of_daemon(&place.data, &status)?),

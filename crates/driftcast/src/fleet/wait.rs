@@ -41,7 +41,9 @@ impl WaitArgs {
     pub fn run(self) -> Result<()> {
         let began = Instant::now();
         loop {
-            match self.reached(sources::ask_all(&self.from)?) {
+            let answers = sources::ask_all(&self.from)?;
+            self.refuse_staged(&answers)?;
+            match self.reached(answers) {
                 Ok(moment) => return Ok(writeln!(stdout(), "{}", describe(moment))?),
                 Err(lack) if began.elapsed() >= self.timeout => {
                     let (class, version, share) = (&self.class, self.version, self.share);
@@ -50,6 +52,17 @@ impl WaitArgs {
                 Err(_) => std::thread::sleep(PAUSE.min(self.timeout.saturating_sub(began.elapsed()))),
             }
         }
+    }
+
+    fn refuse_staged(&self, answers: &[Answer]) -> Result<()> {
+        let known = answers.iter().flat_map(|(_, answer)| answer).flat_map(|source| &source.releases);
+        let newest = known.filter(|it| it.class == self.class).max_by_key(|it| it.version);
+        ensure!(
+            newest.and_then(|it| it.staged.as_ref()).is_none_or(|staged| staged.version != Version(self.version)),
+            "that version is staged or scheduled, and gateways count only releases that are for every truck; wait for \
+             the version that `issuer promote` prints"
+        );
+        Ok(())
     }
 
     fn reached(&self, answers: Vec<Answer>) -> Result<Moment> {

@@ -61,7 +61,7 @@ pub fn summary(report: &Report) -> String {
     for release in report.releases.iter().filter(is_shown) {
         let (urgent, age) = (if release.is_urgent { ", urgent" } else { "" }, span(release.age_s.into()));
         let retired = if release.retires { ", retirement" } else { "" };
-        text += &format!("{} {}{urgent}{retired}, {age} old\n", release.class, release.version);
+        text += &format!("{} {}{urgent}{retired}, {age} old\n", release.class.shown(), release.version);
         text.extend(release.is_left_out.then(|| format!("  {LEFT_OUT}\n")));
         let groups = [("connected: ", &release.guests), ("passers-by:", &release.passers)];
         for (name, estimate) in groups {

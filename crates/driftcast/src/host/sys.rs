@@ -7,8 +7,10 @@ use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-/// Whether the allocator is ours to steer. It is not in a program that embeds the daemon.
-static OWNS_ALLOCATOR: AtomicBool = AtomicBool::new(false);
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+/// Whether the allocator and the limits are ours to steer. They are not in a program that embeds the daemon.
+static OWNS_PROCESS: AtomicBool = AtomicBool::new(false);
 
 /// Blocks from this size up get pages of their own, which go back to the kernel when freed.
 const MAPPED_BYTES: usize = 256 * 1_024;
@@ -55,10 +57,19 @@ pub fn has_unsent(socket: BorrowedFd<'_>) -> bool {
     bytes > 0
 }
 
+/// Raises the limit on open files by `more`, as far as that is allowed. A host's limit stays, since its `select` may need that.
+pub fn allow_more_files(more: u64) {
+    if OWNS_PROCESS.load(Ordering::Relaxed) {
+        let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+        let raised = current.map(|files| files.saturating_add(more).min(maximum.unwrap_or(u64::MAX)));
+        let _ = setrlimit(Resource::Nofile, Rlimit { current: raised, maximum });
+    }
+}
+
 /// Left alone, glibc raises its threshold for mapping blocks to the size of the largest one freed,
 /// and from then on keeps bundle-sized holes resident in the heap of each thread.
 pub fn tune_allocator() {
-    OWNS_ALLOCATOR.store(true, Ordering::Relaxed);
+    OWNS_PROCESS.store(true, Ordering::Relaxed);
     #[cfg(target_env = "gnu")]
     // SAFETY: it only sets a parameter of the allocator, under the allocator's own lock.
     unsafe {
@@ -72,7 +83,7 @@ pub fn tune_allocator() {
 /// Has the threads that start from now on share a heap. That is slower, but each heap of its own would keep holes that
 /// only its thread could fill.
 pub fn share_one_heap() {
-    if OWNS_ALLOCATOR.load(Ordering::Relaxed) {
+    if OWNS_PROCESS.load(Ordering::Relaxed) {
         #[cfg(target_env = "gnu")]
         // SAFETY: it only sets a parameter of the allocator, under the allocator's own lock.
         unsafe {
@@ -93,7 +104,7 @@ pub fn keep_scratch_space() -> Vec<u8> {
 
 /// Gives the heap's free pages back to the kernel.
 pub fn release_free_memory() {
-    if !OWNS_ALLOCATOR.load(Ordering::Relaxed) {
+    if !OWNS_PROCESS.load(Ordering::Relaxed) {
         return;
     }
     #[cfg(target_env = "gnu")]
@@ -108,7 +119,7 @@ pub fn release_free_memory() {
 /// The kernel maps the neighbours of each page that is touched, and is slow to reclaim mapped code. Most of that is
 /// code for starting, or for other commands.
 pub fn release_code() {
-    let is_ours = OWNS_ALLOCATOR.load(Ordering::Relaxed);
+    let is_ours = OWNS_PROCESS.load(Ordering::Relaxed);
     let Some(maps) = is_ours.then(|| std::fs::read_to_string("/proc/self/maps").ok()).flatten() else { return };
     let range = |line: &str| {
         let (start, end) = line.split_once(' ')?.0.split_once('-')?;

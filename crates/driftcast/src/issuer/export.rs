@@ -145,6 +145,10 @@ fn add_delegated(issuer: &Issuer, status: &Status, parcel: &mut Parcel) {
 
 /// All that the relay holds, whether or not it runs.
 pub(super) fn relayed(issuer: &Issuer, trust: &Trust) -> Result<Parcel> {
+    crate::daemon::contention::outwait_lock(|| read_relay(issuer, trust))
+}
+
+fn read_relay(issuer: &Issuer, trust: &Trust) -> Result<Parcel> {
     let (paths, config, now) = (issuer.paths().relay(), relay_config(), Clock::default().now());
     control::call(&paths.data, Request::Status, STATUS_PATIENCE)?;
     if let Some(bytes) = control::call(&paths.data, Request::Export, EXPORT_PATIENCE)? {

@@ -42,7 +42,10 @@ impl GetArgs {
     pub fn run(self) -> Result<()> {
         self.reach.with_reader(|issuer| {
             let (version, bundle) = issuer.get(&self.class, self.other.map(Version), now())?;
-            files::write(&self.file, bundle.into())?;
+            match issuer.is_secret(&self.class)? {
+                true => files::write_private(&self.file, &bundle)?,
+                false => files::write(&self.file, bundle.into())?,
+            }
             print_done(&format!("version {version} is in {}", self.file.display()), &version.to_string())
         })
     }

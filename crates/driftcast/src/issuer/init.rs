@@ -11,14 +11,14 @@ use driftcast_issuer::{Issuer, IssuerError, Joining, Paths, Proposal, Setup, key
 use driftcast_store::RealDisk;
 
 use super::standby::{self, StandbyArgs, has_heartbeat_key};
-use super::{CustodyArgs, Place, can_publish, entropy, held_keys, now, print_done, public_key, read_keys, roots};
+use super::{CustodyArgs, IssuerDir, can_publish, entropy, held_keys, now, print_done, public_key, read_keys, roots};
 use crate::daemon::control;
 use crate::files;
 
 #[derive(Debug, Args)]
 struct NewPlace {
     #[command(flatten)]
-    place: Place,
+    place: IssuerDir,
 
     /// Where to keep the record by which a restored backup is noticed; leave it out of backups [default: ISSUER.floor]
     #[arg(long, value_name = "DIR")]
@@ -154,7 +154,7 @@ impl JoinArgs {
             standby::enlist(&self.place.place);
         } else {
             // The machine has joined, and its next write does as well.
-            let _ = self.place.place.open().map(|named| named.claim_lane());
+            let _ = self.place.place.open().map(|named| named.claim_stripe());
         }
         super::note_home(&issuer);
         let (status, given, keys) = (issuer.status()?, keys, held_keys(&issuer));
@@ -191,7 +191,7 @@ impl JoinArgs {
 #[derive(Debug, Args)]
 pub struct MoveArgs {
     #[command(flatten)]
-    place: Place,
+    place: IssuerDir,
 
     /// Move although the old bucket does not answer; first make sure that no machine can ever write to it again
     #[arg(long)]
@@ -232,7 +232,7 @@ fn refuse_daemon(paths: &Paths) -> Result<()> {
 #[derive(Debug, Args)]
 pub struct ResumeArgs {
     #[command(flatten)]
-    place: Place,
+    place: IssuerDir,
 
     /// Go on with the staged and scheduled releases too, since none of them was cancelled
     #[arg(long)]

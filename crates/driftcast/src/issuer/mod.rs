@@ -14,6 +14,7 @@ mod rollout;
 mod roots;
 mod run;
 mod schedule;
+mod secrets;
 mod standby;
 mod status;
 mod troubles;
@@ -70,12 +71,20 @@ pub enum Command {
     Rotate(roots::RotateArgs),
     /// Rotate after a theft, sign again only what is trusted, and name the classes that may hold a thief's release
     Revoke(roots::RevokeArgs),
+    /// Write the key with which one device reads secret classes; nothing is recorded
+    DeviceKey(secrets::DeviceKeyArgs),
+    /// Cut devices off for good from whatever secret classes get from now on
+    Evict(secrets::EvictArgs),
+    /// Make a new master key for secret classes, after a theft or a loss; every device then needs a new key
+    ReplaceMasterKey(secrets::ReplaceArgs),
     /// Make a secret key for a root holder, a delegate or an approver, and print its public key
     Keygen(init::KeygenArgs),
     /// Show a proposed root, and sign it with root keys; needs no issuer directory
     Sign(roots::SignArgs),
     /// Put a proposed root into force, once enough holders have signed it
     Accept(roots::AcceptArgs),
+    /// Give up a revocation of keys that waits for signatures, after a false alarm
+    Abandon(roots::AbandonArgs),
     /// Make an issuer directory for an existing fleet, from its trust.json and keys
     Join(init::JoinArgs),
     /// Move the issuer's state to a bucket, so that other machines can join it
@@ -103,9 +112,13 @@ impl Command {
             Self::Export(args) => args.run(),
             Self::Rotate(args) => args.run(),
             Self::Revoke(args) => args.run(),
+            Self::DeviceKey(args) => args.run(),
+            Self::Evict(args) => args.run(),
+            Self::ReplaceMasterKey(args) => args.run(),
             Self::Keygen(args) => args.run(),
             Self::Sign(args) => args.run(),
             Self::Accept(args) => args.run(),
+            Self::Abandon(args) => args.run(),
             Self::Join(args) => args.run(),
             Self::Move(args) => args.run(),
             Self::Dismiss(args) => args.run(),
@@ -123,12 +136,12 @@ impl Command {
 }
 
 #[derive(Debug, Args)]
-struct Place {
+struct IssuerDir {
     /// The issuer's directory
     issuer: PathBuf,
 }
 
-impl Place {
+impl IssuerDir {
     /// Any command may finish an interrupted change. Root would leave files that the owner's daemon cannot use.
     fn refuse_other_user(&self) -> Result<()> {
         let owner = std::fs::metadata(&self.issuer).map_or(0, |found| found.uid());
@@ -163,7 +176,7 @@ impl Place {
 #[derive(Debug, Args)]
 struct Reach {
     #[command(flatten)]
-    place: Place,
+    place: IssuerDir,
 
     /// While the shared store is out, go by what this machine last saw of it
     #[arg(long)]
@@ -239,7 +252,9 @@ fn print_done(done: &str, lines: &str) -> Result<()> {
 }
 
 fn list(classes: &[ClassName]) -> String {
-    classes.iter().map(ClassName::as_str).collect::<Vec<_>>().join(", ")
+    let mut names = Vec::from_iter(classes.iter().map(ClassName::shown));
+    names.dedup();
+    names.join(", ")
 }
 
 fn date(unix_ms: i64) -> String {

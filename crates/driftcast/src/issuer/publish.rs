@@ -139,6 +139,9 @@ impl DecisionArgs {
             }
             publication => publication?,
         };
+        if publication.release.generation().is_some() && (issuer.is_without_store() || self.was_outrun.get()) {
+            eprintln!("warning: a device can read this if only another machine of the bucket has evicted it");
+        }
         self.was_unchanged.set(!publication.is_new);
         Ok(Some(announce(publication)))
     }
@@ -321,6 +324,17 @@ pub struct PublishArgs {
     #[arg(long, requires = "urgent")]
     overrule: bool,
 
+    /// Make this and the class's later releases fit for microcontrollers: 64 KiB at most, and not compressed. `--small=false`
+    /// ends that
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    small: Option<bool>,
+
+    /// Encrypt it, so that only devices with a key can read it. The class stays secret from then on. `--secret=false` says
+    /// that it is public, where a machine cannot tell
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    #[arg(conflicts_with = "propose")]
+    secret: Option<bool>,
+
     /// Sign the content of a gzip file, and not the file itself
     #[arg(long)]
     decompress: bool,
@@ -342,8 +356,18 @@ impl PublishArgs {
     pub fn run(mut self) -> Result<()> {
         self.decision.needs_store = !self.if_version.is_empty();
         let origin = super::get::origin(&self.if_version);
-        let consent = Consent { origin, unheard: self.decision.unheard, overrule: self.overrule, ..Consent::default() };
-        self.decision.with_issuer(consent, |issuer| self.publish(issuer))
+        let consent = Consent {
+            origin,
+            unheard: self.decision.unheard,
+            overrule: self.overrule,
+            small: self.small,
+            ..Consent::default()
+        };
+        self.decision.with_issuer(consent, |issuer| match self.secret {
+            Some(true) => self.publish(&issuer.clone().secretly()),
+            Some(false) => self.publish(&issuer.clone().publicly()),
+            None => self.publish(issuer),
+        })
     }
 
     fn publish(&self, issuer: &Issuer) -> Result<()> {
@@ -379,6 +403,9 @@ impl PublishArgs {
             };
             let candidate = Candidate { class, bundle: &bundle, previous_len, classes: &classes };
             guard::check(&candidate, allow).with_context(named)?;
+            if self.secret == Some(true) && terms.is_none() && !self.decision.dry_run {
+                super::secrets::begin(&issuer.clone().with_note(None))?;
+            }
             Ok(match terms {
                 Some(terms) => Content::Staged(bundle.clone(), terms),
                 None => Content::Bundle(bundle.clone()),
@@ -542,7 +569,7 @@ fn wait_for_clock(version: Version) {
 }
 
 /// A size, and the least time that it takes on the slowest link.
-fn airtime(bytes: u64) -> String {
+pub(super) fn airtime(bytes: u64) -> String {
     let time = match (bytes * 8) as f64 / SLOW_LINK_BPS as f64 {
         seconds @ ..120.0 => format!("{seconds:.1} s"),
         seconds @ ..7200.0 => format!("{:.1} min", seconds / 60.0),

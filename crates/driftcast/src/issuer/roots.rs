@@ -15,12 +15,14 @@ use driftcast_store::RealDisk;
 
 use super::approvers::panel_key;
 use super::status::{describe_decision, describe_root, describe_stranded};
-use super::{CustodyArgs, LOST_OUTPUT, NoteArgs, Place, Reach, class_list, entropy, list, now, public_key, read_keys};
+use super::{
+    CustodyArgs, IssuerDir, LOST_OUTPUT, NoteArgs, Reach, class_list, entropy, list, now, public_key, read_keys,
+};
 
 #[derive(Debug, Args)]
 pub struct RotateArgs {
     #[command(flatten)]
-    place: Place,
+    place: IssuerDir,
 
     /// A secret root key to sign with, besides any in ISSUER/keys; may be repeated
     #[arg(long, value_name = "FILE")]
@@ -169,8 +171,10 @@ pub struct RevokeArgs {
 
 impl RevokeArgs {
     pub fn run(self) -> Result<()> {
-        let reach =
-            Reach { place: Place { issuer: self.rotation.place.issuer.clone() }, without_store: self.without_store };
+        let reach = Reach {
+            place: IssuerDir { issuer: self.rotation.place.issuer.clone() },
+            without_store: self.without_store,
+        };
         reach.with_issuer(|issuer| self.revoke(despite_store(&self.rotation.note.on(issuer))))
     }
 
@@ -357,6 +361,19 @@ impl AcceptArgs {
     }
 }
 
+#[derive(Debug, Args)]
+pub struct AbandonArgs {
+    #[command(flatten)]
+    place: super::IssuerDir,
+}
+
+impl AbandonArgs {
+    pub fn run(self) -> Result<()> {
+        self.place.open()?.abandon_revocation()?;
+        super::print_done("the revocation is given up", "gave up the revocation; the keys in force stay as they are")
+    }
+}
+
 fn put_in_force(issuer: &Issuer, proposal: &Proposal, unheard: bool) -> Result<Rotation> {
     Ok(if unheard { issuer.accept_unheard(proposal) } else { issuer.accept(proposal) }?)
 }
@@ -370,7 +387,7 @@ fn accept(issuer: &Issuer, proposal: &Proposal, unheard: bool) -> Result<()> {
     let mut out = Vec::new();
     show(&mut out, &rotation.candidates)?;
     writeln!(out, "fleet {}\n{}", rotation.trust.fleet(), describe_root(rotation.trust.root()))?;
-    for record in &rotation.resigned {
+    for record in rotation.resigned.iter().filter(|record| record.class.list_of().is_none()) {
         writeln!(out, "signed {} again, as version {}", record.class, record.version)?;
     }
     for (class, staged) in &rotation.ended_rollouts {

@@ -13,7 +13,7 @@ use driftcast_issuer::{Feed, Heard, IssuerError, relay_config};
 use driftcast_store::{RealDisk, Store, locked};
 use tracing::{info, warn};
 
-use super::Place;
+use super::IssuerDir;
 use super::standby::{Duty, StandbyArgs};
 use super::status::{alarms, describe_losses, doubts, is_in_doubt, is_lost, is_suspect, note_lost};
 use super::watchdog::Watchdog;
@@ -40,7 +40,7 @@ const HEARTBEAT_CHECK_PERIOD: Duration = Duration::from_secs(1);
 #[derive(Debug, Args)]
 pub struct RunArgs {
     #[command(flatten)]
-    place: Place,
+    place: IssuerDir,
 
     #[command(flatten)]
     links: LinkArgs,
@@ -97,7 +97,8 @@ impl RunArgs {
         mend(feed.clone())?;
         let (relay, mut watchdog) = (daemon.handle(), Watchdog::start(daemon.handle())?);
         supply("heartbeat", HEARTBEAT_CHECK_PERIOD, &feed, daemon.handle(), move |feed| {
-            let heartbeat = watchdog.watch(|| feed.heartbeat(clock.now()));
+            let nonce = || relay.with_node(|node, now| node.nonce_to_sign(now)).ok().flatten();
+            let heartbeat = watchdog.watch(|| feed.answering_heartbeat(clock.now(), nonce));
             relay.tell_of_silent_machines(feed.silent().into_iter().map(|standby| standby.name).collect());
             // Between two tries nothing fails, and the trouble stands.
             match (feed.is_heartbeat_refused() || feed.is_key_unusable(), &heartbeat) {

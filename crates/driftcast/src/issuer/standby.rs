@@ -9,7 +9,7 @@ use clap::Args;
 use driftcast_issuer::{Issuer, RETRY_US};
 use tracing::warn;
 
-use super::{Place, held_keys, print_done};
+use super::{IssuerDir, held_keys, print_done};
 
 /// A look sends no request.
 const LOOK_PERIOD: Duration = Duration::from_millis(25);
@@ -75,7 +75,7 @@ pub(super) fn has_heartbeat_key(issuer: &Issuer) -> bool {
 }
 
 /// For a machine that has just got the heartbeat key and a bucket. Its daemon enlists it too, so a failure is no error.
-pub(super) fn enlist(place: &Place) {
+pub(super) fn enlist(place: &IssuerDir) {
     if place.open().is_ok_and(|named| named.enlist().is_ok()) {
         eprintln!(
             "note: this machine may sign without the bucket, so other machines confirm nothing until `driftcast issuer \
@@ -87,7 +87,7 @@ pub(super) fn enlist(place: &Place) {
 #[derive(Debug, Args)]
 pub struct DismissArgs {
     #[command(flatten)]
-    place: Place,
+    place: IssuerDir,
 
     /// The silent machine's id or name, as `status` shows them
     machine: String,

@@ -5,6 +5,7 @@ use std::io::{Write, stdout};
 use anyhow::{Result, ensure};
 use clap::Args;
 use driftcast_core::ClassName;
+use driftcast_core::secret::KEY_CLASS;
 use driftcast_core::statement::RootBody;
 use driftcast_issuer::{
     ClassReport, Conflict, Contender, Issuer, IssuerError, Losses, Proposal, Standing, Status, UnmetRevocation,
@@ -193,7 +194,7 @@ pub(super) fn alarms(status: &Status) -> Vec<String> {
     });
     let classes = status.classes.iter().filter_map(|report| match (&report.class, &report.conflict) {
         (_, conflict) if report.is_list => (conflict.is_some() || report.lapsed || is_lost(status, report))
-            .then(|| format!("devices may lack some changes of {}; {LIST_REMEDY}", report.class)),
+            .then(|| format!("devices may lack some changes of {}; {LIST_REMEDY}", report.class.shown())),
         (class, Some(conflict)) => Some(describe_conflict(class, conflict)),
         (class, None) if report.lapsed => {
             Some(format!("new devices cannot get {class}, since its keys were replaced. {} it again", remedy(report).0))
@@ -203,6 +204,10 @@ pub(super) fn alarms(status: &Status) -> Vec<String> {
             format!("the {urgent}release of {class} is lost, and may not have been sent. {} it again", remedy(report).0)
         }),
     });
+    let outgrown = status.classes.iter().filter(|report| report.has_outgrown_small).map(|report| {
+        format!("{} is too long for its small devices, so they lack its latest changes. Remove some ids", report.class)
+    });
+    let classes = classes.chain(outgrown);
     let stranded = status.stranded_epochs.iter().map(|epoch| describe_stranded(*epoch));
     let apart = status.is_apart.then(|| IssuerError::Apart.to_string());
     let passed = (status.unmet_revocation == Some(UnmetRevocation::Passed)).then(|| {
@@ -337,6 +342,9 @@ fn describe_class(report: &ClassReport) -> String {
     let standing = match (report.standing, report.own_version) {
         (Standing::Current, _) if report.vouched && report.is_list => "a current list".into(),
         (Standing::Current, _) if report.vouched => "current".into(),
+        (Standing::Behind | Standing::Retired | Standing::Unknown, _) if report.class.as_str() == KEY_CLASS => {
+            "not confirmed; `driftcast issuer evict` signs it again, even with no serial".into()
+        }
         (Standing::Current | Standing::Behind | Standing::Retired | Standing::Unknown, _) if report.is_list => {
             format!("not confirmed; {LIST_REMEDY}")
         }
@@ -365,7 +373,14 @@ fn describe_class(report: &ClassReport) -> String {
         }
     };
     let staged = report.rollout.as_ref().map(|staged| rollout::describe_standing(staged, report.retires));
-    format!("{} version {}: {standing}{}", report.class, report.version, staged.unwrap_or_default())
+    let secret = if report.is_secret { " (secret)" } else { "" };
+    let small = if report.is_small { " (small)" } else { "" };
+    format!(
+        "{}{secret}{small} version {}: {standing}{}",
+        report.class.shown(),
+        report.version,
+        staged.unwrap_or_default()
+    )
 }
 
 pub(super) fn describe_root(root: &RootBody) -> String {

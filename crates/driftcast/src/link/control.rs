@@ -27,6 +27,7 @@ const GAPS: u8 = 0xF7;
 const USUAL_ECHO: u8 = 0xF8;
 const PICKS: u8 = 0xF9;
 const WAIT: u8 = 0xFA;
+const INQUIRY: u8 = 0xFB;
 /// After a reply, this asks for gaps. A node takes it for padding.
 const ASKS: u8 = 0;
 /// After that, this goes before a word that is offered. A node takes both for a part of a later format.
@@ -94,6 +95,8 @@ pub enum Control {
     Picks,
     /// A crowded gateway has heard the truck, whose node should send nothing for this long, or until it is pushed to.
     Wait { pause_us: u64 },
+    /// Draws a reply, which is as long, from a gateway that does not know us and need keep nothing.
+    Inquiry { id: u32 },
 }
 
 /// All that a gateway needs to know of an idle truck.
@@ -148,6 +151,7 @@ impl Control {
                     terms: Terms { pause_us, is_quiet, is_metered, digest: [f, g, h], heartbeat_after },
                 })
             }
+            (INQUIRY, [0]) if received_bytes == 0 => Some(Self::Inquiry { id }),
             (REPORT, []) => Some(Self::Report { id, received_bytes }),
             (REPLY, &[age, ..]) => Some(Self::Reply {
                 id,
@@ -196,6 +200,7 @@ impl Control {
             }
             Self::Push { token, index, count } => put(&[&[PUSH], &token, &[index << 4 | count]]),
             Self::Ack { token, digest } => put(&[&[ACK], &token, &digest]),
+            Self::Inquiry { id } => put(&[&[INQUIRY], &id.to_be_bytes(), &[0; 5]]),
             Self::Picks => put(&[&[PICKS]]),
             Self::Wait { pause_us } => put(&[&[WAIT, (pause_us / WAIT_UNIT_US).min(u8::MAX.into()) as u8]]),
         }

@@ -90,7 +90,8 @@ pub enum Verdict {
         /// See [`Control::UsualEcho`].
         is_usual: bool,
     },
-    Challenge(Control),
+    /// A challenge, or the reply to an inquiry.
+    Answer(Control),
     /// The frame counts as dropped.
     Refuse,
     Ignore,
@@ -113,7 +114,14 @@ impl Door {
         Self { addresses: Turns::new(), hosts: Turns::new(), challenged_hosts: Turns::new(), challenges, answers }
     }
 
-    pub fn judge(&mut self, limits: &Limits, cookies: &Cookies, from: SocketAddr, frame: &[u8]) -> Verdict {
+    pub fn judge(
+        &mut self,
+        limits: &Limits,
+        cookies: &Cookies,
+        from: SocketAddr,
+        frame: &[u8],
+        heartbeat_age_us: impl FnOnce() -> u64,
+    ) -> Verdict {
         let admit = |cookie, word, is_usual| {
             let age_us = cookies.age_us(limits.now, from, &cookie);
             age_us.map_or(Verdict::Refuse, |round_trip_us| Verdict::Admit { round_trip_us, word, is_usual })
@@ -124,10 +132,11 @@ impl Door {
             Some(Control::UsualEcho(cookie, word)) => admit(cookie, Some(word), true),
             // Never answered, or two daemons could be set to challenge each other for ever.
             Some(Control::Challenge(_)) => Verdict::Refuse,
-            _ if frame.len() >= control::FRAME_BYTES && self.may_challenge(limits, from) => {
-                Verdict::Challenge(Control::Challenge(cookies.make(limits.now, from)))
+            _ if frame.len() < control::FRAME_BYTES || !self.may_challenge(limits, from) => Verdict::Ignore,
+            Some(Control::Inquiry { id }) => {
+                Verdict::Answer(Control::Report { id, received_bytes: 0 }.into_reply(heartbeat_age_us(), false))
             }
-            _ => Verdict::Ignore,
+            _ => Verdict::Answer(Control::Challenge(cookies.make(limits.now, from))),
         }
     }
 
@@ -185,11 +194,10 @@ mod tests {
         let mut challenged = 0;
         for port in 0..50_000 {
             let limits = Limits::of_rate(Uptime(1_000_000 + u64::from(port) * 400), 1_000_000);
-            let mut knock = |from: ([u8; 4], u16)| door.judge(&limits, &cookies, from.into(), &poll);
+            let mut knock = |from: ([u8; 4], u16)| door.judge(&limits, &cookies, from.into(), &poll, || 0);
             knock(([192, 0, 2, 1], port));
             if port % 500 == 0 {
-                challenged +=
-                    u32::from(matches!(knock(([198, 51, 100, (port / 500) as u8], 1)), Verdict::Challenge(_)));
+                challenged += u32::from(matches!(knock(([198, 51, 100, (port / 500) as u8], 1)), Verdict::Answer(_)));
             }
         }
         assert!(challenged >= 90, "{challenged} of 100");

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use driftcast_core::node::Node;
+use driftcast_core::node::{Node, Template};
 use driftcast_core::{ClassId, Uptime};
 
 use super::control::Control;
@@ -49,6 +49,12 @@ impl Picks {
     /// Whether the truck wants this class.
     pub fn has(&self, ClassId([a, b, ..]): ClassId) -> bool {
         self.0.as_ref().is_none_or(|tags| tags.contains(&[a, b]))
+    }
+
+    /// Whether the truck may have something that the gateway lacks. It keeps nothing of other classes.
+    pub fn may_help(&self, gateway: &Template) -> bool {
+        let has_any = |classes: &Vec<ClassId>| classes.iter().any(|class| self.has(*class));
+        gateway.is_curious && (self.0.is_none() || gateway.curious_about.as_ref().is_none_or(has_any))
     }
 
     /// Whether it wants a heartbeat that speaks for these delegated classes. The issuer's speaks for none.

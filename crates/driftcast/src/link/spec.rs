@@ -84,7 +84,10 @@ pub struct LinkSpec {
     pub confirm_us: Option<u64>,
     /// Whether the budget also pays for the classes that the device does not take.
     pub relays_all: bool,
-    /// Whether it passes those classes on, if that has been said or settled.
+    /// Whether it passes those classes on, if that has been said or settled. With `relay=none`, a revocation beside 300 kB of
+    /// other classes costs a truck 945 bytes. That is off unless the link plainly has nobody to give them to, since a hub
+    /// would silently stop relaying revocations. Set it on trucks that name two gateways and have no other link. See
+    /// `journal/only-the-classes-taken.md`.
     passes_on: Option<bool>,
     /// Whom it serves, if it is a beam.
     pub listeners: Listeners,

@@ -12,7 +12,7 @@ const URGENT_WEIGHT: i64 = 49;
 
 /// Sorts as the queues are laid out: each variant is one queue, in the order of its service.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Place {
+enum Standing {
     Urgent { ticket: u64 },
     Ordinary { ticket: u64 },
     Until(Uptime),
@@ -20,8 +20,8 @@ enum Place {
 
 #[derive(Default)]
 pub struct Turns {
-    places: BTreeMap<LinkId, Place>,
-    order: BTreeSet<(Place, LinkId)>,
+    places: BTreeMap<LinkId, Standing>,
+    order: BTreeSet<(Standing, LinkId)>,
     tickets: u64,
     /// Urgent bytes sent while ordinary traffic waited, less the weight of the ordinary bytes sent since.
     urgent_lead_bytes: i64,
@@ -32,15 +32,15 @@ impl Turns {
     pub fn queue(&mut self, link: LinkId, traffic: Traffic) {
         self.tickets += 1;
         match (traffic, self.places.get(&link)) {
-            (Traffic::Urgent, Some(Place::Urgent { .. })) => {}
-            (Traffic::Urgent, _) => self.put(link, Place::Urgent { ticket: self.tickets }),
-            (_, Some(Place::Ordinary { .. })) => {}
-            _ => self.put(link, Place::Ordinary { ticket: self.tickets }),
+            (Traffic::Urgent, Some(Standing::Urgent { .. })) => {}
+            (Traffic::Urgent, _) => self.put(link, Standing::Urgent { ticket: self.tickets }),
+            (_, Some(Standing::Ordinary { .. })) => {}
+            _ => self.put(link, Standing::Ordinary { ticket: self.tickets }),
         }
     }
 
     pub fn postpone(&mut self, link: LinkId, until: Uptime) {
-        self.put(link, Place::Until(until));
+        self.put(link, Standing::Until(until));
     }
 
     pub fn remove(&mut self, link: LinkId) {
@@ -51,7 +51,8 @@ impl Turns {
 
     /// Takes out a link whose postponement is over.
     pub fn pop_due(&mut self, now: Uptime) -> Option<LinkId> {
-        let (_, link) = self.first_from(Place::Until(Uptime(0))).filter(|&(place, _)| place <= Place::Until(now))?;
+        let (_, link) =
+            self.first_from(Standing::Until(Uptime(0))).filter(|&(place, _)| place <= Standing::Until(now))?;
         self.remove(link);
         Some(link)
     }
@@ -60,16 +61,16 @@ impl Turns {
     pub fn pop_next(&mut self) -> Option<(LinkId, Traffic)> {
         let ordinary = self.first_ordinary().filter(|_| self.urgent_lead_bytes > 0);
         let (link, traffic) = match ordinary.or(self.order.first().copied())? {
-            (Place::Urgent { .. }, link) => (link, Traffic::Urgent),
-            (Place::Ordinary { .. }, link) => (link, Traffic::Ordinary),
-            (Place::Until(_), _) => return None,
+            (Standing::Urgent { .. }, link) => (link, Traffic::Urgent),
+            (Standing::Ordinary { .. }, link) => (link, Traffic::Ordinary),
+            (Standing::Until(_), _) => return None,
         };
         self.remove(link);
         Some((link, traffic))
     }
 
     pub fn has_urgent(&self) -> bool {
-        matches!(self.order.first(), Some((Place::Urgent { .. }, _)))
+        matches!(self.order.first(), Some((Standing::Urgent { .. }, _)))
     }
 
     /// Counts a frame against its kind's share.
@@ -83,18 +84,19 @@ impl Turns {
 
     /// When a link next has a frame.
     pub fn next_at(&self) -> Option<Uptime> {
-        self.order.first().map(|&(place, _)| if let Place::Until(at) = place { at } else { Uptime(0) })
+        self.order.first().map(|&(place, _)| if let Standing::Until(at) = place { at } else { Uptime(0) })
     }
 
-    fn first_ordinary(&self) -> Option<(Place, LinkId)> {
-        self.first_from(Place::Ordinary { ticket: 0 }).filter(|(place, _)| matches!(place, Place::Ordinary { .. }))
+    fn first_ordinary(&self) -> Option<(Standing, LinkId)> {
+        self.first_from(Standing::Ordinary { ticket: 0 })
+            .filter(|(place, _)| matches!(place, Standing::Ordinary { .. }))
     }
 
-    fn first_from(&self, place: Place) -> Option<(Place, LinkId)> {
+    fn first_from(&self, place: Standing) -> Option<(Standing, LinkId)> {
         self.order.range((place, LinkId(0))..).next().copied()
     }
 
-    fn put(&mut self, link: LinkId, place: Place) {
+    fn put(&mut self, link: LinkId, place: Standing) {
         self.remove(link);
         self.places.insert(link, place);
         self.order.insert((place, link));

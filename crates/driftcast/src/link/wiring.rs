@@ -258,7 +258,7 @@ impl Wiring<'_> {
             self.node.relay_all(link);
         }
         if kind != LinkKind::ReceiveOnly {
-            self.accounts.budget.iter_mut().for_each(|budget| budget.meter.fit(mtu + medium.frame_overhead));
+            self.accounts.budget.iter_mut().for_each(|budget| budget.fit(kind, mtu + medium.frame_overhead));
             self.node.allow(link, self.allowance());
             self.accounts.outlets.insert(link);
             self.stir(link);

@@ -10,11 +10,12 @@ use driftcast_core::ClassName;
 use driftcast_core::lists::{Answer, Doubt, Verdict};
 use driftcast_core::node::Status;
 use driftcast_core::patch::list::Id;
-use driftcast_store::Paths;
+use driftcast_core::secret::Secrets;
+use driftcast_store::{Paths, RealDisk, saved_secrets};
 
 use crate::daemon::control::{self, Request};
 use crate::daemon::lists::{Lists, Source};
-use crate::device::{Place, report};
+use crate::device::{DeviceDir, report};
 use crate::services::api::Told;
 use crate::words::span;
 
@@ -26,7 +27,7 @@ const SCRUB_PATIENCE: Duration = Duration::from_secs(2);
 #[derive(Debug, Args)]
 pub struct CheckArgs {
     #[command(flatten)]
-    place: Place,
+    place: DeviceDir,
 
     /// The list's name
     class: ClassName,
@@ -43,9 +44,13 @@ pub struct CheckArgs {
     json: bool,
 }
 
-impl Source for Place {
+impl Source for DeviceDir {
     fn status(&self) -> Result<Status> {
         Ok(report(self)?.status)
+    }
+
+    fn secrets(&self) -> Secrets {
+        saved_secrets(&RealDisk, &Paths::beside(&self.data))
     }
 
     fn report_damage(&self) {
@@ -54,7 +59,7 @@ impl Source for Place {
     }
 }
 
-fn lists(place: &Place) -> Lists {
+fn lists(place: &DeviceDir) -> Lists {
     Lists::new(Paths::beside(&place.data), Default::default())
 }
 
@@ -84,7 +89,7 @@ fn sentence(answer: &Answer) -> String {
 }
 
 /// Prints each id that `list check` would call listed. It exits with 3 if the device could call no other id clear.
-pub fn export(place: &Place, list: &ClassName) -> Result<ExitCode> {
+pub fn export(place: &DeviceDir, list: &ClassName) -> Result<ExitCode> {
     let reader = lists(place).reader(place, list)?;
     let doubt = reader.doubt();
     let ids = reader.ids().with_context(|| format!("{list}: {}", doubt.clone().unwrap_or(Doubt::Missing)))?;

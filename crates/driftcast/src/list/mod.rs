@@ -9,11 +9,12 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use driftcast_core::ClassName;
 
-use crate::device::Place;
+use crate::device::DeviceDir;
 
 #[derive(Debug, Subcommand)]
 pub enum Command {
     #[command(flatten)]
+    #[cfg(feature = "issuer")]
     Issuer(crate::issuer::list::Command),
     /// Ask a device about an id; exits with 0 if it is clear, 1 if it is listed, and 3 if the device cannot tell
     Check(device::CheckArgs),
@@ -24,12 +25,13 @@ pub enum Command {
 #[derive(Debug, Args)]
 pub struct ExportArgs {
     #[command(flatten)]
-    place: Place,
+    place: DeviceDir,
 
     /// The list's name
     class: ClassName,
 
     #[command(flatten)]
+    #[cfg(feature = "issuer")]
     issuer: crate::issuer::list::IssuerExportArgs,
 }
 
@@ -37,7 +39,9 @@ impl Command {
     pub fn run(self) -> Result<ExitCode> {
         match self {
             Self::Check(args) => Ok(device::check(&args)),
+            #[cfg(feature = "issuer")]
             Self::Issuer(command) => command.run(),
+            #[cfg(feature = "issuer")]
             Self::Export(ExportArgs { place, class, issuer }) if issuer.is_for(&place.data) => {
                 issuer.run(place.data, &class).map(|()| ExitCode::SUCCESS)
             }

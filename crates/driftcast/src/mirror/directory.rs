@@ -12,7 +12,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, ensure};
 use driftcast_core::Bytes;
 use driftcast_core::mirror::{HEAD, MAX_FILE_BYTES, PAYLOADS, STATEMENTS};
-use driftcast_issuer::store::Stamp;
+use driftcast_store::disk::Stamp;
 use driftcast_store::disk::{Access, if_present, parent};
 use driftcast_store::{Disk, RealDisk, locked};
 

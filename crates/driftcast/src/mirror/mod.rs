@@ -2,6 +2,7 @@
 //!
 //! Each has a writer on a thread of its own, which only reads the node. So no slow disk or bucket holds up a link.
 
+#[cfg(feature = "issuer")]
 mod bucket;
 mod directory;
 mod files;
@@ -89,7 +90,10 @@ impl MirrorArgs {
 
 fn open_site(place: &str, own: Vec<PathBuf>, issuers: Option<&str>, fleet: FleetId) -> Result<Arc<dyn Site>> {
     if place.starts_with("s3://") {
+        #[cfg(feature = "issuer")]
         return Ok(Arc::new(bucket::Bucket::new(place, issuers)?));
+        #[cfg(not(feature = "issuer"))]
+        anyhow::bail!("this program was built without the feature s3");
     }
     ensure!(!place.is_empty() && !place.contains("://"), "a mirror is kept in a directory or at s3://BUCKET/PREFIX");
     let (directory, (tell, verdict)) = (Directory::new(Path::new(place))?, channel());

@@ -13,7 +13,7 @@ use driftcast_core::mirror::{
 use driftcast_core::payload::MerkleCap;
 use driftcast_core::statement::{FleetId, Statement};
 use driftcast_core::storage::{Key, Storage};
-use driftcast_issuer::store::Stamp;
+use driftcast_store::disk::Stamp;
 
 use crate::daemon::Handle;
 use crate::link::TransportReport;

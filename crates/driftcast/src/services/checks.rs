@@ -50,6 +50,10 @@ pub struct Rejection {
 }
 
 impl CheckArgs {
+    pub fn is_empty(&self) -> bool {
+        self.check.is_empty()
+    }
+
     /// `taken` is the classes that the device activates; empty for all.
     pub fn validate(&self, taken: &[ClassName]) -> Result<()> {
         program::check_classes("check", &self.check, |class| taken.is_empty() || taken.contains(class))

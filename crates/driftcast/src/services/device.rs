@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use driftcast_core::node::{ClassState, Event, Status};
+use driftcast_core::secret::{GenerationId, KEY_CLASS};
 use driftcast_core::statement::OpaClass;
 use driftcast_core::{ClassName, Version};
 use driftcast_store::{Paths, locked};
@@ -26,6 +27,8 @@ pub struct Active {
     pub version: Version,
     /// `None` for a retirement.
     pub sha256: Option<String>,
+    /// Set if it is secret.
+    pub generation: Option<GenerationId>,
     pub bytes: u64,
     pub path: PathBuf,
     /// Tells a repaired or restored file from the one before, though their version is the same. It is empty if there is
@@ -39,10 +42,11 @@ pub struct Active {
 }
 
 impl Active {
-    pub(super) fn removed(version: Version, path: PathBuf) -> Self {
+    pub(crate) fn removed(version: Version, path: PathBuf) -> Self {
         Self {
             version,
             sha256: None,
+            generation: None,
             bytes: 0,
             path,
             file: String::new(),
@@ -86,8 +90,17 @@ impl Device {
     /// `dropped` are classes that a hook or OPA has had, and that are no longer taken. A node that has lost its floor does not
     /// know that it had them, so they are removed with no version.
     pub fn follow(handle: Handle, paths: Paths, dropped: Vec<ClassName>) -> io::Result<Self> {
+        Self::start(handle, paths, dropped, systemd::Watchdog::new())
+    }
+
+    /// As [`Self::follow`] in a program that embeds the daemon, where the watchdog is that program's to feed.
+    pub fn follow_quietly(handle: Handle, paths: Paths) -> io::Result<Self> {
+        Self::start(handle, paths, Vec::new(), systemd::Watchdog::NONE)
+    }
+
+    fn start(handle: Handle, paths: Paths, dropped: Vec<ClassName>, watchdog: systemd::Watchdog) -> io::Result<Self> {
         let ((publish, active), data) = (watch::channel(BTreeMap::new()), paths.data.clone());
-        let (events, watchdog) = (handle.subscribe(), systemd::Watchdog::new());
+        let events = handle.subscribe();
         let follower = Follower { handle: handle.clone(), paths, dropped, known: BTreeMap::new(), publish };
         let follower = Arc::new(Mutex::new(follower));
         let device = Self { active, data, handle, follower: Arc::downgrade(&follower) };
@@ -135,6 +148,8 @@ impl Follower {
     fn look(&mut self) -> Option<()> {
         let mut status = self.handle.with_node(|node, now| node.status(now)).ok()?;
         status.merge_lists();
+        // The keys are no policy, so they set off no hook.
+        status.classes.retain(|class, _| class.as_str() != KEY_CLASS);
         // During a reload, the node takes a class again before it leaves the list.
         let is_taken = |class| status.classes.get(class).is_some_and(|it| it.state != ClassState::Relaying);
         let dropped = Vec::from_iter(self.dropped.iter().filter(|class| !is_taken(*class)));
@@ -151,14 +166,15 @@ impl Follower {
 /// Looks at a file only when it is new, so that one which is being tampered with sets off no hook.
 fn active_bundles(status: Status, known: &BTreeMap<ClassName, Active>, paths: &Paths) -> BTreeMap<ClassName, Active> {
     let classes = status.classes.into_iter().filter_map(|(class, status)| {
-        let version = status.version.or(status.removed_version)?;
+        let (version, generation) = (status.version.or(status.removed_version)?, status.generation());
         let (sha256, bytes, path) = (status.sha256, status.bytes.unwrap_or_default(), paths.active(&class));
         let is_same = |active: &&Active| active.version == version && active.sha256 == sha256 && !active.lingers();
         let same = known.get(&class).filter(is_same).cloned();
         let (opa, unchanged_since) = (status.opa, status.unchanged_since);
         let (is_list, urgent) = (status.is_list, class.urgent_part().filter(|_| status.is_list));
         let file = |path: &Path| identity(path) + &urgent.map(|it| identity(&paths.active(&it))).unwrap_or_default();
-        let new = || Active { version, sha256, bytes, file: file(&path), path, opa, is_list, unchanged_since };
+        let new =
+            || Active { version, sha256, generation, bytes, file: file(&path), path, opa, is_list, unchanged_since };
         Some((class, same.unwrap_or_else(new)))
     });
     classes.collect()

@@ -3,7 +3,7 @@
 
 pub(crate) mod api;
 pub mod checks;
-mod device;
+pub(crate) mod device;
 mod executable;
 pub mod hooks;
 pub mod keeper;

@@ -38,6 +38,8 @@ pub struct Watchdog {
 }
 
 impl Watchdog {
+    pub const NONE: Self = Self { timeout: None };
+
     pub fn new() -> Self {
         Self { timeout: sd_notify::watchdog_enabled() }
     }

@@ -22,6 +22,7 @@ mod places;
 mod publishing;
 mod releases;
 mod rollout_commands;
+mod secrets;
 mod services;
 #[path = "../support/mod.rs"]
 mod support;

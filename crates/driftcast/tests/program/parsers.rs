@@ -38,6 +38,16 @@ fn no_damage_to_a_lists_log_makes_up_an_id_or_outlasts_an_intact_copy() {
 }
 
 #[test]
+fn no_edit_of_a_key_file_or_a_header_gives_another_key() {
+    holds("device_keys", checks::device_keys);
+}
+
+#[test]
+fn no_frame_thief_or_decay_panics_a_small_receiver_or_activates_unsigned_bytes() {
+    holds("receiver", checks::receiver);
+}
+
+#[test]
 fn no_capsule_activates_unsigned_bytes_or_keeps_a_genuine_one_out() {
     holds("capsules", checks::capsules);
 }

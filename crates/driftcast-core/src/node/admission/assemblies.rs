@@ -5,7 +5,7 @@
 //! signature checks.
 
 use crate::node::Refusals;
-use crate::statement::{Assembly, Head, Kind, ReleaseLead};
+use crate::statement::{Assembly, Checked, Head, Kind, ReleaseLead};
 use crate::{ClassId, Version};
 
 const MAX_ASSEMBLIES: usize = 512;
@@ -24,12 +24,12 @@ pub enum Placed {
     Unawaited,
     Kept,
     /// It made this statement whole.
-    Last(Assembly),
+    Last(Assembly<Checked>),
 }
 
 #[derive(Default)]
 pub struct Assemblies {
-    waiting: Vec<Assembly>,
+    waiting: Vec<Assembly<Checked>>,
     /// In order, and in step with `waiting`.
     labels: Vec<Label>,
     /// While the table is full: the entry that would go next.
@@ -46,7 +46,7 @@ impl Assemblies {
         }
     }
 
-    pub fn insert(&mut self, head: &Head<'_>, refused: &mut Refusals) {
+    pub fn insert(&mut self, head: &Head<'_>, assembly: Assembly<Checked>, refused: &mut Refusals) {
         if let Some(place) = self.victim.and_then(|victim| self.labels.binary_search(&victim).ok()) {
             self.remove(place);
             refused.assembly_evicted += 1;
@@ -54,7 +54,7 @@ impl Assemblies {
         let label = label(head);
         let place = self.labels.partition_point(|other| *other < label);
         self.labels.insert(place, label);
-        self.waiting.insert(place, Assembly::new(head));
+        self.waiting.insert(place, assembly);
         if self.labels.len() == MAX_ASSEMBLIES {
             self.victim = self.labels.chunk_by(|a, b| a.0 == b.0).max_by_key(|group| group.len()).map(|group| group[0]);
         }
@@ -77,7 +77,7 @@ impl Assemblies {
         }
     }
 
-    fn remove(&mut self, place: usize) -> Assembly {
+    fn remove(&mut self, place: usize) -> Assembly<Checked> {
         self.victim = None;
         self.labels.remove(place);
         self.waiting.remove(place)

@@ -1,33 +1,34 @@
 //! Accepting statements. The numbered steps are those of "Accepting a statement" in `docs/protocol.md`.
 
 mod assemblies;
+mod import;
 mod limiter;
 mod objections;
+mod role;
 
-use std::collections::VecDeque;
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use fastrand::Rng;
-use serde::{Deserialize, Serialize};
 
 use self::assemblies::{Assemblies, Placed};
+pub use self::import::ImportReport;
 use self::limiter::{Flaw, Mark, VerifyLimiter};
 use self::objections::Objections;
+use self::role::Role;
 use super::agenda::Agenda;
-use super::catalog::{Catalog, NO_RIVAL};
-use super::class::{Class, STUCK_US, ends_class};
+use super::catalog::Catalog;
+use super::class::{Class, ends_class};
 use super::clock::Clock;
 use super::files::Files;
 use super::job::Task;
 use super::payloads::Payloads;
 use super::timers::Timer;
 use super::{Config, Event, LinkId, witnesses};
-use crate::parcel::{Candidate, OpenParcel};
 use crate::statement::{
-    Assembly, Description, Head, Heartbeat, Kind, Release, ReleaseBody, ReleaseLead, Statement, StatementError, Trust,
+    Assembly, Checked, Description, Head, Heartbeat, Kind, Release, ReleaseLead, Statement, StatementError, Trust,
     meets,
 };
-use crate::{ClassId, Uptime, Version};
+use crate::{ClassId, Uptime};
 
 /// The statements that are on their way into the catalog.
 #[derive(Default)]
@@ -46,17 +47,6 @@ pub struct Context<'a> {
     pub files: &'a mut Files,
     pub agenda: &'a mut Agenda,
     pub rng: &'a mut Rng,
-}
-
-/// What became of a parcel's statements. Its payloads are checked by jobs.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ImportReport {
-    /// Statements that were new and passed every check.
-    pub accepted: usize,
-    /// Statements that were known, replayed or superseded.
-    pub not_newer: usize,
-    /// Why each of the others was refused.
-    pub refused: Vec<String>,
 }
 
 enum Dropped {
@@ -117,17 +107,15 @@ impl Admission {
     }
 
     fn screen_head(&mut self, cx: &mut Context<'_>, now: Uptime, head: &Head<'_>) -> Result<Mark, Dropped> {
-        let mark = self.screen(cx, now, head)?;
+        let (_, mark) = self.screen(cx, now, head)?;
         let is_wanted = self.assemblies.would_take(head);
         cx.agenda.counters.refused.not_newer += u64::from(!is_wanted);
         is_wanted.then_some(mark).ok_or(Dropped::NotNewer)
     }
 
     /// Steps 1 to 3, which cost a few hashes at most.
-    fn screen(&mut self, cx: &mut Context<'_>, now: Uptime, head: &Head<'_>) -> Result<Mark, Dropped> {
-        if !self.is_donor(cx, now, head) && !self.objections.would_pass_on(cx.catalog, head) {
-            cx.is_news(now, head)?;
-        }
+    fn screen(&mut self, cx: &mut Context<'_>, now: Uptime, head: &Head<'_>) -> Result<(Role, Mark), Dropped> {
+        let role = cx.role_of(now, head, &self.objections)?;
         let (trust, stamp) = (&cx.catalog.trust, work(head));
         if !meets(&stamp, trust.root().stamp_bits) && !trust.stamp_bits_of(head).is_ok_and(|bits| meets(&stamp, bits)) {
             cx.agenda.counters.refused.bad_stamp += 1;
@@ -141,30 +129,14 @@ impl Admission {
             let dropped = if flaw == Flaw::Signature { Dropped::Forged } else { Dropped::Refused };
             return Err(dropped(StatementError::BadSignature));
         }
-        Ok(mark)
-    }
-
-    /// Whether a link has brought a former release that may serve for its payloads, as nothing has come for a while.
-    fn is_donor(&self, cx: &Context<'_>, now: Uptime, head: &Head<'_>) -> bool {
-        let takes = |class: &Class, lead: ReleaseLead<'_>| {
-            let payloads = class.targets().chain(class.history.donors()).flat_map(|it| it.payloads());
-            let since = class.history.donor.map_or(Uptime(0), |(_, since)| since);
-            class.name.as_str() == lead.class
-                && cx.catalog.upholds(head, lead)
-                && now.since(cx.payloads.last_progress(payloads, since)) > STUCK_US
-                && !cx.would_take(now, class, head.version, lead.urgent)
-        };
-        let mut classes = cx.catalog.classes.values().filter(|class| class.may_take_donor(head.version));
-        head.kind == Kind::Release
-            && self.objections.source.is_some()
-            && classes.any(|class| ReleaseLead::peek(head).is_some_and(|lead| takes(class, lead)))
+        Ok((role, mark))
     }
 
     fn check(&mut self, cx: &mut Context<'_>, now: Uptime, head: &Head<'_>, mark: Mark) -> ControlFlow<()> {
         self.limiter.charge(now, 1);
-        match cx.check_signature(head) {
-            Ok(()) if head.has_more() => self.assemblies.insert(head, &mut cx.agenda.counters.refused),
-            Ok(()) => self.finish_assembly(cx, now, Assembly::new(head)),
+        match cx.check_signature(|trust| trust.check_head(head)) {
+            Ok(begun) if head.has_more() => self.assemblies.insert(head, begun, &mut cx.agenda.counters.refused),
+            Ok(whole) => self.finish_assembly(cx, now, whole),
             Err(_) => {
                 self.limiter.remember_bad(mark, Flaw::Signature, &mut cx.agenda.counters.refused);
                 self.objections.show_roots(now, cx.agenda);
@@ -175,60 +147,66 @@ impl Admission {
     }
 
     /// The end of step 5. Others may have been accepted while its pieces came in, so it is screened again.
-    fn finish_assembly(&mut self, cx: &mut Context<'_>, now: Uptime, whole: Assembly) {
+    fn finish_assembly(&mut self, cx: &mut Context<'_>, now: Uptime, whole: Assembly<Checked>) {
         if let Some(statement) = whole.finish()
-            && let Ok(mark) = self.screen(cx, now, &statement.head())
-            && self.accept(cx, now, statement).is_err()
+            && let Ok((role, mark)) = self.screen(cx, now, &statement.head())
+            && self.accept(cx, now, role, statement).is_err()
         {
             self.limiter.remember_bad(mark, Flaw::Body, &mut cx.agenda.counters.refused);
         }
     }
 
-    /// Steps 6 and 7, for a statement that is news and whose head's signature is right.
-    fn accept(&mut self, cx: &mut Context<'_>, now: Uptime, statement: Statement) -> Result<(), StatementError> {
-        if let Some(outcome) = cx.catalog.take_rival(&statement) {
-            let release = outcome?;
-            if cx.catalog.disputed_rivals().any(|rival| *rival == release) {
-                self.objections.raise_rival(&statement, now, cx.agenda);
+    /// Steps 6 and 7.
+    fn accept(
+        &mut self,
+        cx: &mut Context<'_>,
+        now: Uptime,
+        role: Role,
+        statement: Checked,
+    ) -> Result<(), StatementError> {
+        let open = |cx: &Context<'_>| Release::open(&cx.catalog.trust, &statement);
+        match role {
+            Role::News => return self.accept_news(cx, now, statement),
+            Role::Rival => self.accept_rival(cx, now, &open(cx)?)?,
+            Role::Orphan => {
+                cx.catalog.orphans.keep(open(cx)?);
+                cx.agenda.events.push_back(Event::Contradicted);
             }
-            if cx.catalog.classes.get(&release.class.id()).and_then(Class::missing_urgent) == Some(release.urgent) {
-                cx.files.note_news();
-            }
-            // The next plan stores the statement, if it shows a revocation to be missing.
-            cx.agenda.plan_is_stale = true;
-            cx.agenda.events.push_back(Event::Contradicted);
-            return Ok(());
+            Role::Objection => self.objections.pass_on(cx.catalog, open(cx)?, now, cx.agenda),
+            Role::Donor => cx.take_donor(now, open(cx)?),
+            Role::Shortcut => cx.remember(open(cx)?),
+            Role::TwinRoot => self.accept_twin_root(cx, now, &statement)?,
         }
-        let head = statement.head();
-        if head.kind == Kind::Release && ReleaseLead::peek(&head).is_some_and(|it| cx.catalog.may_be_orphan(&head, it))
-        {
-            let release = Release::open(&cx.catalog.trust, &statement)?;
-            cx.catalog.orphans.keep(release);
-            cx.agenda.events.push_back(Event::Contradicted);
-            return Ok(());
+        Ok(())
+    }
+
+    fn accept_rival(&mut self, cx: &mut Context<'_>, now: Uptime, release: &Release) -> Result<(), StatementError> {
+        cx.catalog.take_rival(release)?;
+        if cx.catalog.disputed_rivals().any(|rival| rival == release) {
+            self.objections.raise_rival(release.statement(), now, cx.agenda);
         }
-        if self.objections.would_pass_on(cx.catalog, &head) {
-            self.objections.pass_on(cx.catalog, Release::open(&cx.catalog.trust, &statement)?, now, cx.agenda);
-            return Ok(());
+        if cx.catalog.classes.get(&release.class.id()).and_then(Class::missing_urgent) == Some(release.urgent) {
+            cx.files.note_news();
         }
-        if self.is_donor(cx, now, &head) {
-            cx.take_donor(now, Release::open(&cx.catalog.trust, &statement)?);
-            return Ok(());
-        }
-        if cx.take_if_shortcut(&head, |trust| Release::open(trust, &statement))? {
-            return Ok(());
-        }
-        if head.kind == Kind::Root && head.version.epoch() <= cx.catalog.trust.epoch() {
-            self.limiter.charge(now, 2 * endorsement_checks(&statement));
-            cx.catalog.take_twin_root(&statement)?;
-            cx.files.save_notes_early(now, cx.catalog, cx.clock, cx.agenda);
-            cx.catalog.twin_pair().for_each(|root| self.objections.raise(root, now, cx.agenda));
-            self.objections.show_roots(now, cx.agenda);
-            cx.agenda.events.push_back(Event::Contradicted);
-            return Ok(());
-        }
+        // The next plan stores the statement, if it shows a revocation to be missing.
+        cx.agenda.plan_is_stale = true;
+        cx.agenda.events.push_back(Event::Contradicted);
+        Ok(())
+    }
+
+    fn accept_twin_root(&mut self, cx: &mut Context<'_>, now: Uptime, root: &Statement) -> Result<(), StatementError> {
+        self.limiter.charge(now, 2 * endorsement_checks(root));
+        cx.catalog.take_twin_root(root)?;
+        cx.files.save_notes_early(now, cx.catalog, cx.clock, cx.agenda);
+        cx.catalog.twin_pair().for_each(|root| self.objections.raise(root, now, cx.agenda));
+        self.objections.show_roots(now, cx.agenda);
+        cx.agenda.events.push_back(Event::Contradicted);
+        Ok(())
+    }
+
+    fn accept_news(&mut self, cx: &mut Context<'_>, now: Uptime, statement: Checked) -> Result<(), StatementError> {
         match statement.head().kind {
-            Kind::Root => self.accept_root(cx, now, statement.clone()),
+            Kind::Root => self.accept_root(cx, now, statement.clone().into()),
             Kind::Release => self.accept_release(cx, now, &statement),
             // It is no news to any link: only a beam that mints its edition passes it on.
             Kind::Description => {
@@ -259,7 +237,7 @@ impl Admission {
         }
         .inspect_err(|error| cx.refused(error))?;
         cx.catalog.refresh();
-        self.assemblies.retain(|head| !cx.catalog.has_passed(head));
+        self.assemblies.retain(|head| !role::has_passed(cx.catalog, head));
         cx.agenda.counters.statements_accepted += 1;
         // No advert can ask for these, and the issuer cannot settle a dispute that it never hears of.
         let is_heartbeat = (statement.head().kind, statement.head().signer) == (Kind::Heartbeat, 0);
@@ -273,7 +251,7 @@ impl Admission {
             self.objections.show_left_behind(cx.catalog, now, cx.agenda);
             self.objections.show_displaced(cx.catalog, now, cx.agenda);
         }
-        cx.agenda.news.get_or_insert_default().statements.push(statement);
+        cx.agenda.news.get_or_insert_default().statements.push(statement.into());
         Ok(())
     }
 
@@ -297,12 +275,7 @@ impl Admission {
         Ok(())
     }
 
-    fn accept_release(
-        &mut self,
-        cx: &mut Context<'_>,
-        now: Uptime,
-        statement: &Statement,
-    ) -> Result<(), StatementError> {
+    fn accept_release(&mut self, cx: &mut Context<'_>, now: Uptime, statement: &Checked) -> Result<(), StatementError> {
         let release = Release::open(&cx.catalog.trust, statement)?;
         let is_live = cx.catalog.classes.get(&release.class.id()).is_some_and(|class| class.is_live());
         if !is_live && !ends_class(&release) && !cx.catalog.has_room() {
@@ -336,78 +309,6 @@ impl Admission {
         cx.agenda.plan_is_stale = true;
         Ok(())
     }
-
-    /// Checks a parcel's statements. They are not rationed, as an operator brought them.
-    pub fn import(&mut self, cx: &mut Context<'_>, now: Uptime, parcel: &OpenParcel) -> ImportReport {
-        self.objections.source = None;
-        let mut report = ImportReport::default();
-        let mut left: VecDeque<_> = parcel.statements.iter().map(|statement| (statement, true)).collect();
-        let mut unrefused = Vec::new();
-        while let Some((statement, is_first_try)) = left.pop_front() {
-            cx.make_way_for_carried(statement, &parcel.payloads);
-            let screened = self.screen(cx, now, &statement.head());
-            let is_no_news = matches!(screened, Err(Dropped::NotNewer));
-            // A node that only relays a class wants its rivals, and is not expected to activate them.
-            let may_be_lost = is_no_news || cx.is_rival_in_taken_class(&statement.head());
-            match screened.and_then(|_| self.import_screened(cx, now, statement.clone())) {
-                // A retirement later in the parcel may free a slot.
-                Err(Dropped::Refused(StatementError::TooManyClasses)) if is_first_try => {
-                    left.push_back((statement, false))
-                }
-                Ok(()) => unrefused.push((may_be_lost.then_some(statement), true)),
-                Err(Dropped::NotNewer) => unrefused.push((may_be_lost.then_some(statement), false)),
-                Err(Dropped::Forged(error) | Dropped::Refused(error)) => report.refused.push(error.to_string()),
-            }
-            cx.catalog.note_imported(statement);
-            cx.take_donor_if(now, statement, |_, target, former| {
-                target.sha256 == former.sha256 && target.position() > former.position()
-            });
-        }
-        // A shortcut may have come before the release that makes it one.
-        for statement in &parcel.statements {
-            if cx.take_if_shortcut(&statement.head(), |trust| trust.verify_release(statement)) == Ok(true) {
-                cx.catalog.note_imported(statement);
-            }
-        }
-        // Judged last, since a release later in the parcel may supersede them.
-        for (passed_over, is_new) in unrefused {
-            match passed_over.and_then(|statement| cx.why_lost(statement)) {
-                Some(error) => report.refused.push(error.to_string()),
-                None if is_new => report.accepted += 1,
-                None => report.not_newer += 1,
-            }
-        }
-        report
-    }
-
-    /// Checks a statement that a mirror gave when it was asked, and says whether it was news.
-    pub fn take_fetched(
-        &mut self,
-        cx: &mut Context<'_>,
-        now: Uptime,
-        fetched: Statement,
-    ) -> Result<bool, StatementError> {
-        self.objections.source = None;
-        let outcome =
-            self.screen(cx, now, &fetched.head()).and_then(|_| self.import_screened(cx, now, fetched.clone()));
-        let is_donor = cx.take_donor_if(now, &fetched, |class, target, former| {
-            former.checkpoint.position < target.checkpoint.position
-                && target.offset_of(former.checkpoint.position).is_some()
-                && class.may_take_donor(former.version)
-                && class.history.donors().all(|held| held.version < former.version)
-        });
-        match outcome {
-            Ok(()) => Ok(true),
-            Err(Dropped::NotNewer) => Ok(is_donor),
-            Err(Dropped::Forged(error) | Dropped::Refused(error)) => Err(error),
-        }
-    }
-
-    fn import_screened(&mut self, cx: &mut Context<'_>, now: Uptime, statement: Statement) -> Result<(), Dropped> {
-        cx.check_signature(&statement.head())?;
-        self.accept(cx, now, statement)
-            .map_err(|error| if error == NO_RIVAL { Dropped::NotNewer } else { error.into() })
-    }
 }
 
 fn work(head: &Head<'_>) -> [u8; 32] {
@@ -420,53 +321,13 @@ fn endorsement_checks(root: &Statement) -> u64 {
 }
 
 impl Context<'_> {
-    /// Step 1.
-    fn is_news(&mut self, now: Uptime, head: &Head<'_>) -> Result<(), Dropped> {
-        let (epoch, catalog) = (head.version.epoch(), &self.catalog);
-        let expected = catalog.trust.epoch() + u32::from(head.kind == Kind::Root);
-        if epoch > expected {
-            self.agenda.counters.refused.unknown_epoch += 1;
-            return Err(StatementError::UnknownEpoch(epoch).into());
-        }
-        let is_news = match head.kind {
-            Kind::Release => {
-                let Some(lead) = ReleaseLead::peek(head) else {
-                    self.agenda.counters.refused.malformed += 1;
-                    return Err(StatementError::Malformed.into());
-                };
-                // Finding a known name costs less than the hash that gives its id.
-                let named = catalog.classes.values().find(|class| class.name.as_str() == lead.class);
-                let class = named.or_else(|| catalog.classes.get(&ClassId::of(lead.class)));
-                let is_upheld = catalog.upholds(head, lead);
-                if is_upheld && class.is_none_or(|class| class.newest.is_none()) && !catalog.has_room_for_name() {
-                    self.agenda.counters.refused.too_many_classes += 1;
-                    return Err(StatementError::Invalid("the device already knows 256 live and retired classes").into());
-                }
-                class.map_or(is_upheld, |class| {
-                    (is_upheld && self.would_take(now, class, head.version, lead.urgent))
-                        || class.may_be_rival(head, lead)
-                        || catalog.may_be_shortcut(class, head, lead)
-                }) || catalog.may_be_orphan(head, lead)
-            }
-            _ => !catalog.has_passed(head),
-        };
-        self.agenda.counters.refused.not_newer += u64::from(!is_news);
-        if is_news { Ok(()) } else { Err(Dropped::NotNewer) }
-    }
-
-    fn would_take(&self, now: Uptime, class: &Class, version: Version, urgent: Version) -> bool {
-        class.would_take(version, urgent, || {
-            let payloads = class.fallback().into_iter().flat_map(|fallback| fallback.payloads());
-            !class.work.busy
-                && !class.work.is_fallback_in_hand
-                && class.in_between.has_turn(version, now, self.payloads.last_progress(payloads, Uptime(0)))
-        })
-    }
-
     /// Step 4.
-    fn check_signature(&mut self, head: &Head<'_>) -> Result<(), StatementError> {
+    fn check_signature<T>(
+        &mut self,
+        check: impl FnOnce(&Trust) -> Result<T, StatementError>,
+    ) -> Result<T, StatementError> {
         self.agenda.counters.signature_checks += 1;
-        self.catalog.trust.check_head(head).inspect_err(|_| self.agenda.counters.refused.bad_signature += 1)
+        check(&self.catalog.trust).inspect_err(|_| self.agenda.counters.refused.bad_signature += 1)
     }
 
     fn refused(&mut self, error: &StatementError) {
@@ -480,93 +341,13 @@ impl Context<'_> {
         }
     }
 
-    fn is_rival_in_taken_class(&self, head: &Head<'_>) -> bool {
-        let Some(lead) = ReleaseLead::peek(head).filter(|_| head.kind == Kind::Release) else { return false };
-        let class = self.catalog.classes.get(&ClassId::of(lead.class));
-        class.is_some_and(|class| class.takes && class.may_be_rival(head, lead))
-    }
-
-    /// Why a release is passed over, if it is dated after what the device holds. Whoever carried it here expects it to
-    /// take effect, and must be told that it will not.
-    fn why_lost(&self, statement: &Statement) -> Option<StatementError> {
-        let release = self.catalog.trust.verify_release(statement).ok()?;
-        let class = self.catalog.classes.get(&release.class.id());
-        let top = class.and_then(|class| {
-            class.releases().chain(&class.bounds).map(Release::general_body).max_by_key(|held| held.version)
-        });
-        let is_upheld = self.catalog.trust.upholds(&release);
-        let is_later = |top: &ReleaseBody| {
-            top.sha256 != release.sha256
-                && !top.place().includes(&release.place())
-                && !top.lineage.postdated.contains(&release.place().id())
-                && (top.issued < release.issued || top.version == release.version)
-        };
-        // A device that has nothing of a class is as its retirement would leave it.
-        let is_needless = release.retires && release.rollout.is_none() && class.is_none_or(|it| it.active.is_none());
-        top.map_or(!is_upheld && !is_needless, is_later).then_some(StatementError::Invalid(match top {
-            _ if !is_upheld => "a later root has replaced the key that signed the release",
-            Some(top) if top.version == release.version => "the device has another bundle with the release's version",
-            _ => "the release is dated after the device's own, but has a lower version; if it is the last in `issuer log`, \
-                  publish it again",
-        }))
-    }
-
-    /// Adds a release to its class's history if it may be the shortcut that is sought, and says whether it did.
-    fn take_if_shortcut(
-        &mut self,
-        head: &Head<'_>,
-        verify: impl FnOnce(&Trust) -> Result<Release, StatementError>,
-    ) -> Result<bool, StatementError> {
-        let lead =
-            ReleaseLead::peek(head).filter(|lead| head.kind == Kind::Release && self.catalog.upholds(head, *lead));
-        let Catalog { classes, trust, .. } = &mut *self.catalog;
-        let seeks = |class: &&mut Class| {
-            lead.is_some_and(|it| {
-                class.name.as_str() == it.class && class.may_take_shortcut(head.version, it.urgent, trust)
-            })
-        };
-        let Some(class) = classes.values_mut().find(seeks) else { return Ok(false) };
-        class.history.remember(verify(trust)?);
-        self.agenda.plan_is_stale = true;
-        Ok(true)
-    }
-
     fn take_donor(&mut self, now: Uptime, release: Release) {
-        let history = &mut self.catalog.entry(&release.class, self.config).history;
-        history.donor = Some((release.version, now));
-        history.remember(release);
+        self.catalog.entry(&release.class, self.config).history.donor = Some((release.version, now));
+        self.remember(release);
+    }
+
+    fn remember(&mut self, release: Release) {
+        self.catalog.entry(&release.class, self.config).history.remember(release);
         self.agenda.plan_is_stale = true;
-    }
-
-    /// Takes a parcel's or a mirror's release as the donor, if it `serves` one that the device would activate.
-    fn take_donor_if(
-        &mut self,
-        now: Uptime,
-        statement: &Statement,
-        serves: impl Fn(&Class, &Release, &ReleaseBody) -> bool,
-    ) -> bool {
-        let Ok(body) = ReleaseBody::unverified(statement) else { return false };
-        let is_served = |class: &Class| class.targets().any(|target| serves(class, target, &body));
-        if self.catalog.classes.get(&body.class.id()).is_some_and(is_served)
-            && let Ok(release) = self.catalog.trust.verify_release(statement)
-            && self.catalog.trust.upholds(&release)
-        {
-            self.take_donor(now, release);
-            return true;
-        }
-        false
-    }
-
-    /// Lets an in-between release that comes with payloads in without its turn. The plan then keeps the best.
-    fn make_way_for_carried(&mut self, statement: &Statement, offered: &[Candidate]) {
-        let Ok(body) = ReleaseBody::unverified(statement) else { return };
-        let Some(class) = self.catalog.classes.get_mut(&body.class.id()) else { return };
-        if class.is_in_between(body.version, body.urgent)
-            && !class.in_between.has_free_place(body.version)
-            && class.fallback().is_some_and(|held| held.version != body.version)
-            && body.delivery.payloads().any(|spec| offered.iter().any(|offer| spec.matches(&offer.sha256)))
-        {
-            class.in_between.extract(|_| true).into_iter().for_each(|release| class.history.remember(release));
-        }
     }
 }

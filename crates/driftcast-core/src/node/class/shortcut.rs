@@ -19,8 +19,10 @@ const CALL_US: u64 = 600_000_000;
 pub struct Call {
     urgent: Version,
     ends_at: Uptime,
-    /// Most need only the steps, and the checkpoint may be far larger.
+    /// Most need only the steps, and the checkpoint may be far larger. So it waits for a request, unless none can come.
     is_for_checkpoint: bool,
+    /// Whether a neighbour has said that it lacks the revocation.
+    is_awaited: bool,
 }
 
 /// What brings `revocation` to a device that has a recent version before it.
@@ -29,19 +31,21 @@ pub fn recent_payloads(revocation: &Release) -> impl Iterator<Item = &PayloadSpe
 }
 
 impl Class {
-    /// Makes or renews the call, if the device has gone past a revocation. Returns whether it is new.
-    fn call(&mut self, now: Uptime) -> bool {
+    /// Makes or renews the call, if the device has gone past a revocation. Returns whether it now calls for more.
+    fn call(&mut self, now: Uptime, is_asked: bool) -> bool {
         let Some(urgent) = self.successor().map(|newest| newest.urgent) else { return false };
-        let open = self.call.filter(|call| call.urgent == urgent);
-        let is_for_checkpoint = open.is_some_and(|call| call.is_for_checkpoint);
-        self.call = Some(Call { urgent, ends_at: now + CALL_US, is_for_checkpoint });
-        open.is_none()
+        let open = self.call.filter(|call| call.urgent == urgent).map(|call| (call.is_for_checkpoint, call.is_awaited));
+        let (is_for_checkpoint, is_awaited) = open.unwrap_or_default();
+        let (is_for_checkpoint, is_awaited) = (is_for_checkpoint || !is_asked, is_awaited || is_asked);
+        self.call = Some(Call { urgent, ends_at: now + CALL_US, is_for_checkpoint, is_awaited });
+        open != Some((is_for_checkpoint, is_awaited))
     }
 
     /// A neighbour that names a fallback with the revocation has no use for the newest, or is fetching an earlier release.
-    /// Returns whether that makes a new call.
+    /// Returns whether the device now calls for more.
     pub fn hear_lack(&mut self, lacking: &Lacking, now: Uptime) -> bool {
-        self.successor().is_some_and(|it| lacking.active < it.urgent && it.urgent <= lacking.fallback) && self.call(now)
+        let is_lacked = |it: &Release| lacking.active < it.urgent && it.urgent <= lacking.fallback;
+        self.successor().is_some_and(is_lacked) && self.call(now, true)
     }
 
     /// Returns whether a neighbour's urgent request extends the call to the revocation's checkpoint.
@@ -52,10 +56,10 @@ impl Class {
         is_new
     }
 
-    /// Makes one call for each revocation, for those who cannot ask. Returns whether this made a new one.
+    /// Makes one call for each revocation, for those who cannot ask. Returns whether the device now calls for more.
     pub fn call_unasked(&mut self, now: Uptime) -> bool {
         let Some(urgent) = self.successor().map(|newest| newest.urgent) else { return false };
-        std::mem::replace(&mut self.called_unasked, urgent) != urgent && self.call(now)
+        std::mem::replace(&mut self.called_unasked, urgent) != urgent && self.call(now, false)
     }
 
     /// The revocation's payloads that are called for, best first.
@@ -65,6 +69,11 @@ impl Class {
         };
         let checkpoint = call.is_for_checkpoint.then_some(&revocation.checkpoint.payload);
         recent_payloads(revocation).chain(checkpoint).map(|spec| (revocation, spec)).collect()
+    }
+
+    /// The called revocation, if a neighbour is known to be waiting for it.
+    pub fn awaited_revocation(&self, trust: &Trust) -> Option<&Release> {
+        self.call.filter(|call| call.is_awaited).and_then(|_| self.revocation(trust))
     }
 
     /// Ends a call that has lapsed, or that a later revocation has made needless.

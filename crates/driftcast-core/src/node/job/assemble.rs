@@ -4,11 +4,13 @@ use std::io::Read;
 
 use sha2::Sha256;
 
+use super::cipher_of;
 use super::install::Stage;
 use super::list::open_bundle;
 use super::payload::{Fault, examine, is_payload};
 use super::recipe::{Inputs, Need, Recipe, Start, unread_base};
 use crate::memory::STEP_BYTES;
+use crate::node::prefix::Pieces;
 use crate::node::waypoint::Waypoint;
 use crate::patch::Tables;
 use crate::payload::PayloadSpec;
@@ -77,7 +79,7 @@ impl Assemble {
     }
 
     pub fn run(&self, granted_bytes: u64, storage: &dyn Storage) -> Assembled {
-        let (mut inputs, needs) = match self.recipe.measure(self.release.len, self.limit_bytes, storage) {
+        let (mut inputs, needs) = match self.recipe.measure(&self.release, self.limit_bytes, storage) {
             Ok(measured) => measured,
             Err(failure) => return failure,
         };
@@ -109,7 +111,7 @@ impl Assemble {
         } else if let Err(failure) = self.recipe.read_start(&mut inputs, storage) {
             return failure;
         } else {
-            self.build(&inputs)
+            self.build(&inputs, storage)
         };
         match made {
             Some(made @ (Assembled::Bundle(_) | Assembled::Streaming(_) | Assembled::Paused(_))) => made,
@@ -131,7 +133,7 @@ impl Assemble {
         if inputs.tables == Tables::Named {
             return Assembled::WrongBytes;
         }
-        match self.recipe.measure(self.release.len, u64::MAX, storage) {
+        match self.recipe.measure(&self.release, u64::MAX, storage) {
             Ok((_, needs)) => Assembled::Needs(Need { memory_bytes: needs.least_bytes(), ..Need::default() }),
             Err(failure) => failure,
         }
@@ -151,7 +153,8 @@ impl Assemble {
         if let Err(Fault::Damaged) = super::examine_active(base, storage) {
             return Some(Assembled::BaseDamaged(base.clone()));
         }
-        let is_misread = inputs.start.first().is_some_and(|bytes| memo::sha256(bytes) != base.sha256);
+        let is_misread =
+            inputs.start.first().is_some_and(|bytes| !base.has_hash(memo::sha256(bytes), &storage.secrets()));
         is_misread.then(|| Assembled::BaseUnreadable(StorageError::Io(format!("a read of {} went wrong", base.class))))
     }
 
@@ -162,14 +165,13 @@ impl Assemble {
             return Stage::of_checkpoint(release, checkpoint, need.memory_bytes, storage).map(Assembled::Streaming);
         }
         let patches = log::patches(&log).collect::<Result<Vec<_>, _>>().ok()?;
-        let reexpands = self.reexpands(need);
+        let (reexpands, cipher) = (self.reexpands(need), cipher_of(release, storage));
+        let open = |checkpoint: &Pieces| cipher.decrypt_lazily(checkpoint.open(storage)?).ok();
         let base = match &self.recipe.start {
             Start::Active(base) => open_bundle(base, storage).map_err(|error| unread_base(base, error)),
             Start::Bytes(bytes) => Ok(bytes.clone().into()),
-            Start::Compressed(pieces) if reexpands => {
-                Ok(patch::expand_lazily(pieces.open(storage)?, need.scratch_bytes))
-            }
-            Start::Compressed(pieces) => self.expand(pieces.open(storage)?, storage)?.map_err(Assembled::NoScratch),
+            Start::Compressed(pieces) if reexpands => Ok(patch::expand_lazily(open(pieces)?, need.scratch_bytes)),
+            Start::Compressed(pieces) => self.expand(open(pieces)?, storage)?.map_err(Assembled::NoScratch),
         };
         let bundle = match base {
             Ok(base) if patches.iter().all(|it| patch::list::is_step(it)) && release.is_list => {
@@ -183,7 +185,7 @@ impl Assemble {
         let hashed = if reexpands { bundle.clone().reading_ahead(STEP_BYTES) } else { bundle.clone() };
         // Only here can a wrong result be traced to its cause, so it is read through once before it is written.
         match hashed.sha256() {
-            Ok(sha256) if bundle.len() != release.len || sha256 != release.sha256 => None,
+            Ok(sha256) if bundle.len() != release.len || !release.has_hash(sha256, &storage.secrets()) => None,
             Ok(_) => Some(Assembled::Streaming(Stage::of_verified(release, bundle, need.memory_bytes))),
             Err(error) => Some(Assembled::BaseUnreadable(error.into())),
         }
@@ -198,12 +200,12 @@ impl Assemble {
         Some(storage.scratch(&self.release.class, &mut crate::cancel::Cancellable(reader.take(MAX_BUNDLE_BYTES))))
     }
 
-    fn build(&self, inputs: &Inputs) -> Option<Assembled> {
+    fn build(&self, inputs: &Inputs, storage: &dyn Storage) -> Option<Assembled> {
         let (release, log) = (&self.release, inputs.steps.concat());
         // For each version on the way but the last: how much of the log leads to it, and its offset in the release.
         let mut stops = Vec::new();
-        for start in log::boundaries(&log) {
-            stops.push((start, release.log_len().checked_sub((log.len() - start) as u64)));
+        for (start, left_bytes) in log::boundaries(&log).zip(inputs.bytes_from_each_step()) {
+            stops.push((start, release.log_len().checked_sub(left_bytes)));
         }
         let checkpoint = release.checkpoint_offset();
         let is_stop = |&(steps, (_, offset)): &(usize, &(usize, Option<u64>))| {
@@ -211,7 +213,7 @@ impl Assemble {
             offset.is_some_and(|offset| has_done_its_share || (self.pauses_at_checkpoint && offset == checkpoint))
         };
         let Some((steps, &(log_bytes, Some(offset)))) = stops.iter().enumerate().find(is_stop) else {
-            return VerifiedBundle::check(release.clone(), inputs.replay(log.len(), release.len)?)
+            return VerifiedBundle::check(release.clone(), inputs.replay(log.len(), release.len)?, &storage.secrets())
                 .map(Assembled::Bundle);
         };
         let steps_to_checkpoint = stops[steps..].iter().filter(|(_, offset)| *offset < Some(checkpoint)).count();

@@ -4,11 +4,12 @@ use std::io::Read;
 
 use super::draft::{Drafting, WHOLE_BYTES};
 use super::queue::Memory;
-use super::{Fault, Task, payload};
+use super::{Fault, Task, cipher_of, payload};
 use crate::memory::STEP_BYTES;
 use crate::payload::{PayloadId, PayloadSpec};
+use crate::secret::Secrets;
 use crate::statement::Release;
-use crate::storage::{Draft, Key, Storage, StorageError, VerifiedBundle};
+use crate::storage::{Key, Storage, StorageError, VerifiedBundle};
 use crate::{Blob, patch};
 
 /// A bundle on its way to the disk. It is verified by what is written, at the last step.
@@ -32,6 +33,8 @@ enum Source {
 /// How far a bundle has got.
 pub enum Installed {
     Active,
+    /// It is active, and is of the key class. These are the device's secrets now.
+    Keys(Secrets),
     /// It is a retirement that [removed nothing](Storage::is_none_yet).
     NoneYet,
     /// It needs this job next.
@@ -67,7 +70,8 @@ impl Stage {
         held_bytes: u64,
         storage: &dyn Storage,
     ) -> Option<Box<Self>> {
-        let source = patch::decompress_reader(storage.open(&Key::Payload(checkpoint.id)).ok()?).ok()??;
+        let stored = storage.open(&Key::Payload(checkpoint.id)).ok()?;
+        let source = patch::decompress_reader(cipher_of(release, storage).decrypt_lazily(stored).ok()?).ok()??;
         Some(Box::new(Self {
             checkpoint: Some(*checkpoint),
             ..Self::new(release, Source::Decoder(source), held_bytes)
@@ -75,7 +79,7 @@ impl Stage {
     }
 
     fn new(release: &Release, source: Source, held_bytes: u64) -> Self {
-        let drafting = Drafting::new(Draft::Bundle(release.class.clone()), release.len);
+        let drafting = Drafting::new(release.draft(), release.len);
         Self { release: release.clone(), checkpoint: None, source, held_bytes, drafting, is_second_try: false }
     }
 
@@ -97,7 +101,7 @@ impl Stage {
             Ok(Some(bundle)) if storage.has_check(&self.release.class) => Task::Vet(bundle),
             Ok(Some(bundle)) => Task::Activate(bundle),
             Err(failure) => {
-                storage.discard(&Draft::Bundle(self.release.class.clone()));
+                storage.discard(&self.release.draft());
                 return failure.map_or_else(|| self.blame(storage), Installed::Refused);
             }
         };
@@ -120,7 +124,7 @@ impl Stage {
         let Some(sha256) = self.drafting.sha256_with(&piece) else {
             return Ok(self.drafting.add(piece, storage).map(|()| None)?);
         };
-        let bundle = VerifiedBundle::drafted(self.release.clone(), sha256).ok_or(None)?;
+        let bundle = VerifiedBundle::drafted(self.release.clone(), sha256, &storage.secrets()).ok_or(None)?;
         Ok(self.drafting.finish(piece, storage).map(|()| Some(bundle))?)
     }
 
@@ -142,9 +146,13 @@ impl Stage {
 
 /// A bundle that is still in memory goes to the disk first if its class has a check.
 pub fn activate(bundle: VerifiedBundle, storage: &dyn Storage) -> Installed {
-    let (release, draft) = (bundle.release(), Draft::Bundle(bundle.release().class.clone()));
+    let (release, draft) = (bundle.release(), bundle.release().draft());
     if bundle.is_drafted() || release.retires || !storage.has_check(&release.class) {
-        let done = |()| if storage.is_none_yet(release) { Installed::NoneYet } else { Installed::Active };
+        let done = |()| match release {
+            _ if storage.is_none_yet(release) => Installed::NoneYet,
+            _ if release.is_keys() && !release.retires => Installed::Keys(storage.secrets()),
+            _ => Installed::Active,
+        };
         return storage.activate(&bundle).map_or_else(Installed::Refused, done);
     }
     // The check is newer than the job that made this, and needs a whole file.

@@ -3,6 +3,7 @@
 use sha2::{Digest, Sha256};
 
 use super::assemble::Assemble;
+use super::cipher_of;
 use super::recipe::Start;
 use crate::parcel::Candidate;
 use crate::statement::Release;
@@ -35,15 +36,17 @@ impl Assemble {
         // A crash may have left part of an addition, and only a new file gets rid of that.
         let file = storage.open_active(&base.class).ok().filter(|file| file.len() == base.len)?;
         let hash = || file.pieces().try_fold(Sha256::new(), |hasher, piece| Some(hasher.chain_update(piece.ok()?)));
-        let known = self.hashed.as_deref().cloned().filter(|hashed| hashed.clone().finalize() == base.sha256);
-        VerifiedBundle::appending(self.release.clone(), base, known.or_else(hash)?, added.into())
+        let secrets = &storage.secrets();
+        let known = self.hashed.as_deref().cloned().filter(|it| base.has_hash(it.clone().finalize().into(), secrets));
+        VerifiedBundle::appending(self.release.clone(), base, known.or_else(hash)?, added.into(), secrets)
     }
 }
 
 /// The checkpoint of a list's `release`, as the start of the active file. It is read again as it is stored.
 pub fn checkpoint(release: &Release, storage: &dyn Storage) -> Option<Candidate> {
-    let spec = &release.checkpoint.payload;
-    let bytes = patch::list::checkpoint(storage.open_active(&release.class).ok()?).slice(0..spec.len);
-    let sha256 = bytes.sha256().ok().filter(|sha256| spec.matches(sha256))?;
+    let (spec, cipher) = (&release.checkpoint.payload, cipher_of(release, storage));
+    let plain = patch::list::checkpoint(storage.open_active(&release.class).ok()?);
+    let plain = plain.slice(0..spec.len.checked_sub(cipher.added_bytes())?);
+    let (bytes, sha256) = cipher.reproduce_checkpoint(plain, |sha256| spec.matches(sha256))?;
     Some(Candidate { bytes, merkle_cap: None, sha256 })
 }

@@ -36,8 +36,9 @@ use crate::parcel::{Candidate, ParcelPayload};
 use crate::payload::{
     CODEC_LINEAR, MerkleCap, Node, PayloadId, PayloadSpec, SUBTREE_HEIGHT, SUBTREE_LEAVES, Span, Subtree,
 };
+use crate::secret::Cipher;
 use crate::statement::{Draw, Release, Trust};
-use crate::storage::{Cached, Draft, Key, RisenFloor, Storage, StorageError, VerifiedBundle};
+use crate::storage::{Cached, Key, RisenFloor, Storage, StorageError, VerifiedBundle};
 use crate::{ClassName, Uptime, Version, cancel, memo};
 
 /// How many bytes of a RaptorQ payload take as long to index, and to mint a subtree from, as one byte of a linear one.
@@ -117,6 +118,7 @@ pub enum Task {
     ReadOut(PayloadSpec),
     SaveTrust(Trust),
     SaveClock(Bytes),
+    SaveGivenUp(Bytes),
     SaveCompleteSince(Option<crate::Timestamp>),
     KeepDraw(Draw),
     Solve(Solve),
@@ -344,9 +346,11 @@ impl Task {
 
     fn measure(&self) -> (JobKind, u64) {
         match self {
-            Self::Write(_, bytes) | Self::Append(_, bytes) | Self::Journal { bytes, .. } | Self::SaveClock(bytes) => {
-                (JobKind::Write, bytes.len() as u64)
-            }
+            Self::Write(_, bytes)
+            | Self::Append(_, bytes)
+            | Self::Journal { bytes, .. }
+            | Self::SaveClock(bytes)
+            | Self::SaveGivenUp(bytes) => (JobKind::Write, bytes.len() as u64),
             Self::Fountain(work) => work.measure(),
             Self::Sync => (JobKind::Write, 0),
             Self::SaveTrust(_) | Self::KeepDraw(_) | Self::SaveCompleteSince(_) => (JobKind::Write, 1024),
@@ -446,6 +450,11 @@ impl Task {
                 let _ = storage.save_clock(bytes);
                 Outcome::Nothing
             }
+            Self::SaveGivenUp(bytes) => {
+                // The file of what was heard has them too, and the next start tries again.
+                let _ = storage.save_given_up(bytes);
+                Outcome::Nothing
+            }
             Self::Solve(solve) => {
                 let result = solve.run(storage);
                 Outcome::Solved { id: solve.spec.id, block: solve.block, ticket: solve.ticket, result }
@@ -472,7 +481,7 @@ impl Task {
             Self::Vet(bundle) => Outcome::Installed(bundle.release().clone(), install::vet(bundle, storage)),
             Self::Activate(bundle) => Outcome::Installed(bundle.release().clone(), install::activate(bundle, storage)),
             Self::Discard(release) => {
-                storage.discard(&Draft::Bundle(release.class.clone()));
+                storage.discard(&release.draft());
                 Outcome::Installed(release, Installed::Discarded)
             }
             Self::Tidy(shown) => Outcome::Tidied(
@@ -546,9 +555,14 @@ fn examine_releases(releases: &[Release], storage: &dyn Storage) -> Outcome {
     if damaged.is_empty() { Outcome::Nothing } else { Outcome::ReleasesDamaged(damaged) }
 }
 
+/// The node starts no job on a release that it cannot read. Were the secret lost since, the job would only give wrong bytes.
+fn cipher_of(release: &Release, storage: &dyn Storage) -> Cipher {
+    storage.secrets().cipher(&release.class, release.generation()).unwrap_or_default()
+}
+
 fn examine_active(release: &Release, storage: &dyn Storage) -> Result<(), Fault> {
     let file = list::open_bundle(release, storage)?;
     let unread = |error| StorageError::Io(format!("cannot read the bundle of {}: {error}", release.class));
-    let is_sound = file.len() == release.len && file.sha256().map_err(unread)? == release.sha256;
+    let is_sound = file.len() == release.len && release.has_hash(file.sha256().map_err(unread)?, &storage.secrets());
     if is_sound { Ok(()) } else { Err(Fault::Damaged) }
 }

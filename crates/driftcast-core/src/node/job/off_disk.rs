@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use bytes::Bytes;
 
 use crate::payload::PayloadId;
+use crate::secret::Secrets;
 use crate::statement::{Draw, Release, Trust};
 use crate::storage::{Cached, Draft, Key, RisenFloor, Storage, StorageError, VerifiedBundle};
 use crate::{Blob, ClassName, Timestamp};
@@ -174,6 +175,10 @@ impl Storage for Overlay<'_> {
         self.disk.is_none_yet(release)
     }
 
+    fn secrets(&self) -> Secrets {
+        self.disk.secrets()
+    }
+
     fn has_check(&self, class: &ClassName) -> bool {
         self.disk.has_check(class)
     }
@@ -212,6 +217,10 @@ impl Storage for Overlay<'_> {
 
     fn save_clock(&self, bytes: Bytes) -> Result<(), StorageError> {
         self.disk.save_clock(bytes)
+    }
+
+    fn save_given_up(&self, bytes: Bytes) -> Result<(), StorageError> {
+        self.disk.save_given_up(bytes)
     }
 
     fn save_complete_since(&self, date: Option<Timestamp>) -> Result<(), StorageError> {

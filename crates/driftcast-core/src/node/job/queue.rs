@@ -339,7 +339,12 @@ fn priority(task: &Task, urgency: &impl Urgency) -> Priority {
             return Priority::Prerequisite;
         }
         Task::Sync => return Priority::Idle,
-        Task::Write(..) | Task::Append(..) | Task::SaveClock(_) | Task::SaveCompleteSince(_) | Task::CheckActive(_) => {
+        Task::Write(..)
+        | Task::Append(..)
+        | Task::SaveClock(_)
+        | Task::SaveGivenUp(_)
+        | Task::SaveCompleteSince(_)
+        | Task::CheckActive(_) => {
             return Priority::Bulk;
         }
         _ => match (task.payload(), task.release()) {

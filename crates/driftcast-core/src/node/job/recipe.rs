@@ -3,14 +3,16 @@
 use bytes::Bytes;
 
 use super::assemble::Assembled;
+use super::cipher_of;
 use super::draft::WHOLE_BYTES;
 use crate::memory::STEP_BYTES;
 use crate::node::prefix::{Loaded, Pieces};
 use crate::patch::{Base, Needs, Tables};
 use crate::payload::PayloadSpec;
+use crate::secret::Cipher;
 use crate::statement::Release;
 use crate::storage::{Storage, StorageError};
-use crate::{Blob, MAX_BUNDLE_BYTES, encoding, log, memo, patch, sha256};
+use crate::{Blob, MAX_BUNDLE_BYTES, encoding, log, memo, patch};
 
 /// A version to start from.
 #[derive(Clone)]
@@ -48,7 +50,10 @@ pub(super) struct Inputs {
     pub start: Vec<Bytes>,
     is_compressed: bool,
     pub tables: Tables,
+    cipher: Cipher,
+    /// They are decrypted.
     pub steps: Vec<Bytes>,
+    /// Those that the steps lie in, and then those of the start.
     pub payloads: Vec<Loaded>,
 }
 
@@ -97,16 +102,16 @@ impl Recipe {
     ) -> Result<Option<Bytes>, u64> {
         let checkpoint = &release.checkpoint.payload;
         let fit = |bytes: u64| if bytes <= granted_bytes { Ok(()) } else { Err(bytes) };
-        let Ok((mut inputs, needs)) = self.measure(release.len, limit_bytes, storage) else { return Ok(None) };
+        let Ok((mut inputs, needs)) = self.measure(release, limit_bytes, storage) else { return Ok(None) };
         let active = || {
             let is_own_version = release.checkpoint.position == release.tip() && release.len <= limit_bytes;
             let file = is_own_version.then(|| storage.open_active(&release.class))?.ok()?;
-            (file.sha256().ok()? == release.sha256).then_some(file)
+            release.has_hash(file.sha256().ok()?, &storage.secrets()).then_some(file)
         };
         let bundle = if needs.in_memory_bytes <= limit_bytes {
             fit(needs.in_memory_bytes)?;
             let read = self.read_start(&mut inputs, storage).ok();
-            read.and_then(move |()| inputs.replay(self.steps.len() as usize, MAX_BUNDLE_BYTES))
+            read.and_then(move |()| inputs.replay(inputs.steps.iter().map(Bytes::len).sum(), MAX_BUNDLE_BYTES))
         } else if let Some(file) = active() {
             drop(inputs);
             fit(file.len())?;
@@ -116,14 +121,27 @@ impl Recipe {
             self.skip_to_end(inputs, storage)
         };
         let Some(bundle) = bundle else { return Ok(None) };
-        let measure = || (bundle.len() + patch::memory_to_reproduce(&bundle, checkpoint.len as usize)) as u64;
+        if release.has_small_forms() {
+            let stored = Bytes::from(patch::small::checkpoint(&bundle));
+            return Ok(checkpoint.matches(&memo::sha256(&stored)).then_some(stored));
+        }
+        let cipher = cipher_of(release, storage);
+        let copy_bytes = cipher.generation().map_or(0, |_| checkpoint.len);
+        let measure =
+            || (bundle.len() + patch::memory_to_reproduce(&bundle, checkpoint.len as usize)) as u64 + copy_bytes;
         let least_bytes = *memo::recall(&encoding::encode(&("to reproduce", checkpoint)), &[&bundle], measure);
         let with_large_model = least_bytes + patch::LARGE_MODEL_BYTES as u64;
         let may_use_large_model = with_large_model <= limit_bytes;
         fit(if may_use_large_model { with_large_model } else { least_bytes })?;
-        let is_right = |bytes: &[u8]| checkpoint.matches(&sha256(bytes));
-        let reproduce =
-            || patch::reproduce_with(&bundle, may_use_large_model, is_right).map(|bytes| memo::share(bytes.into()));
+        let reproduce = || {
+            let mut made = None;
+            patch::reproduce_with(&bundle, may_use_large_model, |plain| {
+                made = cipher
+                    .reproduce_checkpoint(Bytes::copy_from_slice(plain).into(), |sha256| checkpoint.matches(sha256));
+                made.is_some()
+            });
+            made?.0.to_bytes().ok().map(memo::share)
+        };
         let name = encoding::encode(&("reproduce", checkpoint, may_use_large_model));
         Ok(Option::clone(&memo::recall(&name, &[&bundle], reproduce)))
     }
@@ -134,7 +152,7 @@ impl Recipe {
             Start::Active(base) => storage.open_active(&base.class).ok()?,
             Start::Bytes(bytes) => bytes.clone().into(),
             Start::Compressed(pieces) => {
-                let checkpoint = pieces.open(storage)?;
+                let checkpoint = inputs.cipher.decrypt_lazily(pieces.open(storage)?).ok()?;
                 let expand = || patch::decompress_shared(&checkpoint.to_bytes().ok()?, MAX_BUNDLE_BYTES as usize).ok();
                 patch::stored(&checkpoint).or_else(|| expand().map(Blob::from))?
             }
@@ -147,32 +165,40 @@ impl Recipe {
     /// `limit_bytes`.
     pub(super) fn measure(
         &self,
-        len: u64,
+        release: &Release,
         limit_bytes: u64,
         storage: &dyn Storage,
     ) -> Result<(Inputs, Needs), Assembled> {
         let payloads = self.steps.load(storage).map_err(Assembled::Unread)?;
-        let (steps, mut head): (Vec<_>, _) = (payloads.iter().map(Loaded::piece).collect(), Vec::new());
+        let (len, cipher) = (release.len, cipher_of(release, storage));
+        let mut steps = Vec::from_iter(payloads.iter().map(Loaded::piece));
+        if cipher.generation().is_some() {
+            steps = vec![cipher.decrypt_steps(joined(&steps))];
+        }
+        let head;
         let base = match &self.start {
             Start::Active(base) => Base::Version(base.len),
             Start::Bytes(bytes) => Base::Version(bytes.len() as u64),
             Start::Compressed(pieces) => {
                 let unread = || pieces.sources().next().copied().map_or(Assembled::WrongBytes, Assembled::Unread);
-                pieces.read(0..pieces.len().min(patch::HEAD_BYTES), storage, &mut head).ok_or_else(unread)?;
-                Base::Checkpoint(&head, pieces.len())
+                let (head_bytes, mut read) = (patch::HEAD_BYTES + cipher.added_bytes(), Vec::new());
+                pieces.read(0..pieces.len().min(head_bytes), storage, &mut read).ok_or_else(unread)?;
+                head = cipher.decrypt(read.into());
+                Base::Checkpoint(&head, pieces.len().saturating_sub(cipher.added_bytes()))
             }
         };
         let needs_with = |tables| {
             let measure =
                 || Needs::with(base, &log::patches(&steps.concat()).flatten().collect::<Vec<_>>(), len, tables);
             let name = encoding::encode(&("needs", base, len, tables));
-            (tables, *memo::recall(&name, &steps.iter().collect::<Vec<_>>(), measure))
+            let needs = *memo::recall(&name, &steps.iter().collect::<Vec<_>>(), measure);
+            (tables, cipher.generation().map_or(needs, |_| needs.with_copies(base, self.steps.len())))
         };
         let named = needs_with(Tables::Named);
         let fitted = (named.1.least_bytes() > limit_bytes).then(|| needs_with(Tables::Fitted));
         let (tables, needs) = fitted.filter(|(_, needs)| needs.least_bytes() <= limit_bytes).unwrap_or(named);
         let is_compressed = matches!(self.start, Start::Compressed(_));
-        Ok((Inputs { start: Vec::new(), is_compressed, tables, steps, payloads }, needs))
+        Ok((Inputs { start: Vec::new(), is_compressed, tables, cipher, steps, payloads }, needs))
     }
 
     pub(super) fn read_start(&self, inputs: &mut Inputs, storage: &dyn Storage) -> Result<(), Assembled> {
@@ -184,9 +210,9 @@ impl Recipe {
             Start::Bytes(bytes) => vec![bytes.clone()],
             Start::Compressed(pieces) => {
                 let loaded = pieces.load(storage).map_err(Assembled::Unread)?;
-                let start = loaded.iter().map(Loaded::piece).collect();
+                let start = Vec::from_iter(loaded.iter().map(Loaded::piece));
                 inputs.payloads.extend(loaded);
-                start
+                if inputs.cipher.generation().is_some() { vec![inputs.cipher.decrypt(joined(&start))] } else { start }
             }
         };
         Ok(())
@@ -197,11 +223,27 @@ pub(super) fn unread_base(base: &Release, error: StorageError) -> Assembled {
     if error == StorageError::Missing { Assembled::BaseDamaged(base.clone()) } else { Assembled::BaseUnreadable(error) }
 }
 
+fn joined(pieces: &[Bytes]) -> Bytes {
+    if let [only] = pieces { only.clone() } else { pieces.concat().into() }
+}
+
 impl Inputs {
+    /// For each step, how much of the release's log lies from its start on. That counts what encryption has added.
+    pub(super) fn bytes_from_each_step(&self) -> impl Iterator<Item = u64> {
+        let log = joined(&self.steps);
+        let sent_bytes = |patch: &[u8]| {
+            let len = patch.len() as u64 + self.cipher.added_bytes();
+            encoding::size(&len) as u64 + len
+        };
+        let steps = Vec::from_iter(log::patches(&log).flatten().map(sent_bytes));
+        let total_bytes = steps.iter().sum();
+        steps.into_iter().scan(total_bytes, |left: &mut u64, bytes| Some(std::mem::replace(left, *left - bytes)))
+    }
+
     /// The version after the first `log_bytes` of the steps, which may be `max_len` long at most.
     pub(super) fn replay(&self, log_bytes: usize, max_len: u64) -> Option<Bytes> {
         let replay = || -> Option<Bytes> {
-            let mut bundle = if let [only] = &self.start[..] { only.clone() } else { self.start.concat().into() };
+            let mut bundle = joined(&self.start);
             if self.is_compressed {
                 let limit = if log_bytes == 0 { max_len } else { MAX_BUNDLE_BYTES };
                 bundle = patch::decompress_shared(&bundle, limit as usize).ok()?;

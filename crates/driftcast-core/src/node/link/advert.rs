@@ -11,6 +11,11 @@ const ENTRY_BYTES: usize = 12;
 /// An advert is answered with at most this many of the roots that come next.
 const MAX_ROOTS: usize = 4;
 
+/// The classes that the device takes, or has somebody to pass on to. It would lack the others for good.
+fn of_concern(catalog: &Catalog) -> impl Iterator<Item = (&ClassId, &Class)> {
+    catalog.classes.iter().filter(|(_, class)| class.takes || !catalog.has_no_outlet)
+}
+
 /// An advert without its inventory. `draw` picks which classes are named as lacking.
 pub fn compose(catalog: &Catalog, nonce: [u8; 2], draw: u64) -> Advert {
     let lacks = |(id, class): (&ClassId, &Class)| {
@@ -21,7 +26,7 @@ pub fn compose(catalog: &Catalog, nonce: [u8; 2], draw: u64) -> Advert {
         class.lacks_urgent(class.newest.as_ref()?.urgent).then_some(lacking)
     };
     let in_turn = |takes| {
-        let mut lacking: Vec<_> = catalog.classes.iter().filter(|it| it.1.takes == takes).filter_map(lacks).collect();
+        let mut lacking: Vec<_> = of_concern(catalog).filter(|it| it.1.takes == takes).filter_map(lacks).collect();
         let first = draw as usize % lacking.len().max(1);
         lacking.rotate_left(first);
         lacking
@@ -36,8 +41,7 @@ pub fn compose(catalog: &Catalog, nonce: [u8; 2], draw: u64) -> Advert {
 
 /// The classes whose shortcuts the device would take from a neighbour.
 pub fn sought(catalog: &Catalog) -> ClassFilter {
-    let seeking =
-        catalog.classes.iter().filter(|(_, class)| !catalog.is_issuers && class.seeks_shortcut(&catalog.trust));
+    let seeking = of_concern(catalog).filter(|(_, class)| !catalog.is_issuers && class.seeks_shortcut(&catalog.trust));
     ClassFilter::of(seeking.map(|(id, _)| *id))
 }
 

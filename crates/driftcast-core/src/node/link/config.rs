@@ -130,8 +130,7 @@ pub(super) struct Need {
 pub enum Traffic {
     /// A try to reach a silent peer, or one that has often been made in vain. These have a share of their own.
     Probe,
-    /// The rest of a try whose probe has been paid for, such as an echo. It takes their share even into debt, since the
-    /// probe would otherwise have been in vain.
+    /// The rest of a try, such as an echo. It may overdraw that share by a frame, or the try would have been in vain.
     Sequel,
     /// Anything else.
     Ordinary,
@@ -180,7 +179,9 @@ impl Allowance {
     pub(super) fn for_need(self, need: Need) -> Self {
         let own = self.for_version(need.urgent);
         let kept_bytes = if self.can_finish(need) { 0 } else { self.kept_bytes };
-        Self { urgent_bytes: own.urgent_bytes.min(self.urgent_bytes.saturating_sub(kept_bytes)), ..own }
+        let unkept_bytes = self.urgent_bytes.saturating_sub(kept_bytes);
+        let ordinary_bytes = if kept_bytes == 0 { own.ordinary_bytes } else { own.ordinary_bytes.min(unkept_bytes) };
+        Self { urgent_bytes: own.urgent_bytes.min(unkept_bytes), ordinary_bytes, ..own }
     }
 
     /// What a longer payload may spend before a `shorter` is finished. That is left twice its bytes, since some are

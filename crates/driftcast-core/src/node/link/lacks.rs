@@ -10,20 +10,6 @@ use crate::node::catalog::Class;
 use crate::{ClassId, ClassName, Uptime, Version};
 
 impl Node {
-    /// What is lacking of each urgent, or each routine, payload on the cheapest routes of the device's own classes.
-    pub(crate) fn own_needs(&self, is_urgent: bool) -> impl Iterator<Item = u64> {
-        let own =
-            self.state.wanted().iter().filter(move |it| it.taken && it.instead_of.is_none() && it.urgent == is_urgent);
-        let partials = own.filter_map(|wanted| self.state.payloads.holdings.get(&wanted.id)?.partial());
-        partials.map(|partial| partial.needed_bytes()).filter(|bytes| *bytes > 0)
-    }
-
-    /// The wrapping sum of its own classes' newest versions, where those are routine.
-    pub(crate) fn own_routine_versions(&self) -> u64 {
-        let own = self.state.catalog.classes.values().filter(|class| class.takes).filter_map(|it| it.newest.as_ref());
-        own.filter(|it| it.version > it.urgent).fold(0, |sum, release| sum.wrapping_add(release.version.0))
-    }
-
     /// The age of the issuer's newest heartbeat, or the time since it came if the clocks do not tell more. It is
     /// `u64::MAX` if there is none, or if it was stored and nothing has timed the stop.
     pub fn heartbeat_age_us(&self, now: Uptime) -> u64 {

@@ -275,6 +275,7 @@ impl Link {
                 self.pacer.hasten(now, peer.ceiling().rate_bps);
             }
             (Driver::Peer(peer), Part::Subscription(subscription)) => peer.editions.hear(cx, *subscription),
+            (Driver::Peer(peer), Part::Nonce(_)) => peer.nonces.hear_nonce(now),
             (Driver::Peer(peer), Part::Head(_)) => peer.hear_head(now),
             (Driver::Peer(peer), Part::Advert(advert)) => peer.hear_advert(cx, advert),
             (Driver::Peer(peer), Part::Request(request)) => peer.hear_request(cx, request),

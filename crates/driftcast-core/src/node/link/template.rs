@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 
 use super::view::needy;
 use super::{LinkConfig, OnAir, Traffic, View, advert};
+use crate::node::catalog::Class;
 use crate::node::coverage::Digests;
 use crate::statement::{Head, Statement, Trust};
-use crate::wire::{Advert, ClassFilter, Inventory, MAX_PARTS, Part, PeerState, Priority, Request, Synopsis};
+use crate::wire::{Advert, ClassFilter, Inventory, MAX_PARTS, Part, PeerState, Priority, Request, Synopsis, nonces};
 use crate::{Bytes, ClassId, Version};
 
 /// A copy of what a node's reports say, from [`Node::template`](crate::node::Node::template).
@@ -24,6 +25,8 @@ pub struct Template {
     pub delegated: Vec<Vec<ClassId>>,
     /// Whether the node may learn something from a peer that knows the same releases, which only a link can ask for.
     pub is_curious: bool,
+    /// The classes that this is about, unless a peer that takes none of them might help too.
+    pub curious_about: Option<Vec<ClassId>>,
     /// See [`Node::digests`](crate::node::Node::digests).
     pub digests: Option<Digests>,
     fountain: Option<OnAir>,
@@ -36,6 +39,7 @@ pub enum PeerFrame {
     /// A wire's report.
     Report(PeerReport),
     /// A report without an advert, which a wire with a budget sends after a silence, and what the two ends differ in.
+    /// A nonce needs a link likewise.
     Probe(Traffic),
     /// Anything else, which only the node can judge.
     Other,
@@ -68,6 +72,14 @@ impl Template {
         let catalog = view.catalog;
         let releases = catalog.classes.values().filter_map(|class| Some(class.newest.as_ref()?.statement()));
         let statements = releases.chain(catalog.trust.roots().last()).chain(catalog.heartbeats());
+        let is_unvouched = |class: &Class| class.targets().any(|target| !catalog.vouches_for(class, target));
+        let is_about_all = is_curious || catalog.classes.values().any(is_unvouched) || catalog.twin_root.is_some();
+        let is_lacked = |class: &&Class| {
+            let mut payloads = class.known_releases().flat_map(|release| release.payloads());
+            class.targets().any(|target| class.lacks_urgent(target.urgent))
+                || payloads.any(|spec| needy(view).any(|(wanted, _)| wanted.id == spec.id))
+        };
+        let lacked = Vec::from_iter(catalog.classes.values().filter(is_lacked).map(|class| class.name.id()));
         Self {
             advert: advert::compose(catalog, [0; 2], 0),
             synopsis: advert::synopsis(catalog),
@@ -75,7 +87,8 @@ impl Template {
             pieces: statements.flat_map(Statement::pieces).cloned().collect(),
             heartbeats: catalog.heartbeats().cloned().collect(),
             delegated: catalog.heartbeats().map(|it| delegated_to(&catalog.trust, &it.head())).collect(),
-            is_curious: is_curious || needy(view).next().is_some() || catalog.twin_root.is_some(),
+            is_curious: is_about_all || !lacked.is_empty() || needy(view).next().is_some(),
+            curious_about: (!is_about_all).then_some(lacked),
             digests,
             fountain: view.fountain.cloned(),
         }
@@ -104,6 +117,9 @@ impl Template {
 
     /// Reads a frame, whatever its bytes. It costs no hash.
     pub fn read(&self, mut frame: &[u8]) -> PeerFrame {
+        if nonces::is_nonce(frame) {
+            return PeerFrame::Probe(Traffic::Ordinary);
+        }
         let (mut state, mut advert, mut requests) = (None, None, Vec::new());
         for _ in 0..MAX_PARTS {
             match Part::take(&mut frame) {

@@ -178,7 +178,9 @@ impl Inputs<'_> {
             shares.room.ask_without_room(shares.chosen_for(bid), bid);
         }
         let Shares { mut room, chosen, .. } = shares;
-        classes.iter().for_each(|(id, class)| room.ask_for_in_between(*id, class, &empty));
+        for (id, class) in classes.iter().filter(|(_, class)| class.takes || self.relays) {
+            room.ask_for_in_between(*id, class, &empty);
+        }
         if is_contested || !room.roomless.is_empty() {
             room.wanted.sort_by_key(|wanted| (wanted.instead_of.is_some(), !wanted.urgent));
         }
@@ -230,7 +232,7 @@ impl Inputs<'_> {
             let synopsis_in = class.stand_in(&self.catalog.trust, self.holdings).into_iter();
             let held = synopsis_in.chain(class.fallback().filter(|_| !class.takes));
             held.flat_map(|release| release.payloads()).for_each(|spec| room.admit_former(*id, class, spec));
-            room.admit_relayed(*id, class, class.fallback(), u64::MAX);
+            room.admit_relayed(*id, class, class.fallback().filter(|_| self.relays), u64::MAX);
         }
         for (id, class) in self.catalog.classes.iter().filter(|_| self.relays) {
             for (revocation, spec) in class.called_payloads(&self.catalog.trust) {

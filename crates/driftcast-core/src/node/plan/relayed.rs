@@ -1,4 +1,4 @@
-//! The revocations of classes that the device only relays.
+//! The revocations that the device fetches only for others: those of classes that it relays, and those that it has skipped.
 //!
 //! They get the room that its own classes leave, before any other relayed payload. They are asked for as urgent, after
 //! its own revocations. But nobody may be waiting for one, so only a short one goes ahead of its own routine updates.
@@ -7,6 +7,7 @@ use super::room::Room;
 use crate::ClassId;
 use crate::node::carried::BRIEF_BYTES;
 use crate::node::catalog::{Catalog, Class};
+use crate::node::class::recent_payloads;
 use crate::payload::{PayloadId, PayloadSpec};
 use crate::statement::Release;
 
@@ -39,10 +40,15 @@ impl Room<'_> {
             releases.any(|release| self.relayed_way(**id, class, release).is_some_and(|(_, bytes)| bytes > 0))
         };
         // The classes share what may go ahead of the device's own, or many short ones would add up.
-        let count = catalog.classes.iter().filter(is_lacking).count().max(1) as u64;
+        let awaited = catalog.classes.iter().filter_map(|(id, it)| Some((id, it.awaited_revocation(&catalog.trust)?)));
+        let skipped =
+            awaited.flat_map(|(id, it)| recent_payloads(it).map(|it| (self.libraries[id].lacked_bytes(it), it.id)));
+        let skipped = Vec::from_iter(skipped.filter(|(bytes, _)| *bytes > 0));
+        let count = (catalog.classes.iter().filter(is_lacking).count() + skipped.len()).max(1) as u64;
         let most_bytes = own_bytes.map_or(u64::MAX, |bytes| bytes.max(BRIEF_BYTES) / count);
         let allows_trial = count == 1 || own_bytes.is_none();
-        let mut hastened = Vec::new();
+        let short = skipped.into_iter().filter(|(bytes, _)| *bytes <= most_bytes);
+        let mut hastened = Vec::from_iter(short.map(|(bytes, id)| (bytes, bytes, id)));
         for (id, class) in &catalog.classes {
             for release in class.newest.iter().chain(class.fallback()) {
                 let Some((way, way_bytes)) = self.relayed_way(*id, class, release) else { continue };

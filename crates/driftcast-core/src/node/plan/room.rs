@@ -477,6 +477,7 @@ pub fn remaking(library: &Library<'_>, class: &Class, release: &Release) -> Opti
     let is_untried = is_untried && !class.work.unmade.contains(&spec.id);
     // A device that only relays a class may have no memory for its bundles.
     let is_worth_it = (class.takes || release.opens_with_checkpoint) && is_untried && library.lacked_bytes(spec) > 0;
+    let is_worth_it = is_worth_it && class.can_read(release);
     // A device that is behind will pass that version anyway, unless the checkpoint is fetched sooner.
     let may_never_pass = release.is_staged() && class.targets().next().is_none();
     let is_ahead = release.version > class.active_version() && !release.opens_with_checkpoint && !may_never_pass;

@@ -49,6 +49,8 @@ pub struct Rejection {
     pub reason: String,
     pub retry_at: Uptime,
     pause_us: u64,
+    /// Whether the device's key is what stands in the way, and no check.
+    is_locked: bool,
 }
 
 impl Setbacks {
@@ -102,13 +104,23 @@ impl Setbacks {
         let key = (release.class.id(), release.version);
         let earlier = self.rejections.get(&key).map(|earlier| earlier.pause_us);
         let pause_us = earlier.map_or(FIRST_RECHECK_US, |pause_us| (2 * pause_us).min(SLOWEST_RECHECK_US));
-        self.rejections.insert(key, Rejection { reason, retry_at: now + pause_us, pause_us });
+        self.rejections.insert(key, Rejection { reason, retry_at: now + pause_us, pause_us, is_locked: false });
         earlier.is_none()
+    }
+
+    /// Counts a release as rejected, since the device will not get the secret that it needs.
+    pub fn lock(&mut self, release: &Release, reason: String) {
+        let locked = Rejection { reason, retry_at: Uptime(u64::MAX), pause_us: 0, is_locked: true };
+        self.rejections.entry((release.class.id(), release.version)).or_insert(locked);
+    }
+
+    pub fn unlock_all(&mut self) {
+        self.rejections.retain(|_, rejection| !rejection.is_locked);
     }
 
     /// Makes each retry due, as after a first failure. The verdicts stand until new ones replace them.
     pub fn retry_rejections(&mut self) {
-        for rejection in self.rejections.values_mut() {
+        for rejection in self.rejections.values_mut().filter(|it| !it.is_locked) {
             (rejection.retry_at, rejection.pause_us) = (Uptime(0), FIRST_RECHECK_US / 2);
         }
     }
@@ -158,7 +170,7 @@ impl Setbacks {
     /// Lifts the bars that have run out, and returns when the plan should next be made for a bar or a recheck.
     pub fn next_change(&mut self, now: Uptime) -> Option<Uptime> {
         self.barred.retain(|_, bar| bar.until > now);
-        let rechecks = self.rejections.values().map(|rejection| rejection.retry_at);
+        let rechecks = self.rejections.values().filter(|it| !it.is_locked).map(|rejection| rejection.retry_at);
         rechecks.chain(self.barred.values().map(|bar| bar.until)).filter(|at| *at > now).min()
     }
 }

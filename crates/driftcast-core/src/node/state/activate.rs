@@ -91,7 +91,7 @@ impl State {
 
     fn note_broken(&mut self, release: &Release) {
         self.class_of(release).work.broken.insert(release.version);
-        let (class, version) = (&release.class, release.version);
+        let (class, version) = (release.class.shown(), release.version);
         let message = format!("the payloads of {class} version {version} do not give the bundle that was signed");
         self.agenda.report_trouble(message);
     }
@@ -103,6 +103,10 @@ impl State {
             Installed::Unfinished(task) => self.go_on(&release, *task),
             Installed::Discarded => {}
             Installed::Active => self.activated(now, release, true),
+            Installed::Keys(secrets) => {
+                self.learn_secrets(secrets);
+                self.activated(now, release, true);
+            }
             Installed::NoneYet => self.activated(now, release, false),
             Installed::Rejected(reason) => {
                 let message = format!("{} version {} is rejected: {reason}", release.class, release.version);

@@ -15,6 +15,7 @@ use crate::node::partial::Stage;
 use crate::node::timers::{RETRY_US, Timer};
 use crate::parcel::Candidate;
 use crate::payload::{MerkleCap, Node, Nodes, PayloadId, PayloadSpec, SUBTREE_HEIGHT, Span, Subtree, Tree};
+use crate::statement::Release;
 use crate::storage::{Key, StorageError};
 use crate::{Now, Uptime};
 
@@ -26,6 +27,9 @@ pub struct Minted {
     /// The subtree that it displaces, which every link must let go of.
     pub evicted: Option<Evicted>,
 }
+
+/// The usual limit of a list's stream.
+const FLEETING_BYTES: u64 = 4096;
 
 impl State {
     /// Takes a job's result. If it minted a sound subtree, that is returned with the links that wait for it.
@@ -147,7 +151,11 @@ impl State {
         holding.state = PayloadState::Whole(merkle_cap);
         self.setbacks.note_readable(spec.id);
         self.agenda.announce_plan();
-        if let Some(bytes) = unsaved {
+        // The next change replaces a list's stream, and its small Merkle cap is made again sooner than a file is written.
+        let is_stream = |release: &Release| release.is_list && release.segments.last() == Some(&spec);
+        let is_fleeting =
+            spec.len <= FLEETING_BYTES && self.catalog.classes.values().flat_map(|it| it.releases()).any(is_stream);
+        if let Some(bytes) = unsaved.filter(|_| !is_fleeting) {
             self.agenda.queue(Task::Write(Key::MerkleCap(spec.id), bytes));
         }
     }

@@ -65,7 +65,10 @@ impl State {
             || class.work.unfit == release.version
         {
             Prospect::Failed
-        } else if routes::routes(library, class, release)[0].is_in_hand && self.catalog.vouches_for(class, release) {
+        } else if routes::routes(library, class, release)[0].is_in_hand
+            && self.catalog.vouches_for(class, release)
+            && (!class.takes || class.can_read(release))
+        {
             Prospect::InHand
         } else {
             Prospect::Awaited(library.progress_at(release.payloads()))

@@ -8,6 +8,7 @@ mod fountain;
 mod in_between;
 mod replan;
 mod rollouts;
+mod secrets;
 mod sheltered;
 mod take_back;
 mod upkeep;
@@ -38,6 +39,7 @@ use super::plan::{Setbacks, Wanted};
 use super::timers::Timer;
 use super::{Profile, heard_file, status, witnesses};
 use crate::parcel::{Candidate, OpenParcel};
+use crate::secret::Secrets;
 use crate::statement::Statement;
 use crate::storage::{Cached, Recovered};
 use crate::{Now, Uptime};
@@ -48,8 +50,6 @@ const SCRUB_US: u64 = 1800 * 1_000_000;
 pub struct State {
     pub config: Profile,
     pub is_on_battery: bool,
-    /// See [`Node::relay_others`](super::Node::relay_others).
-    pub has_no_outlet: bool,
     /// Whether it has had a link that only receives.
     is_listener: bool,
     clock: Clock,
@@ -62,6 +62,7 @@ pub struct State {
     pub spring: Spring,
     files: Files,
     fresh_draw: Option<draw::FreshDraw>,
+    secrets: Secrets,
     setbacks: Setbacks,
     vain_writes: VainWrites,
     upkeep: Upkeep,
@@ -83,7 +84,7 @@ pub struct State {
 }
 
 impl State {
-    pub fn restore(config: Profile, recovered: Recovered, seed: u64, now: Now) -> Self {
+    pub fn restore(mut config: Profile, recovered: Recovered, seed: u64, now: Now) -> Self {
         let Recovered {
             trust,
             floor,
@@ -96,10 +97,13 @@ impl State {
             notes,
             heard,
             fountain,
+            secrets,
             spare_clock,
+            given_up,
             boot,
             fatal,
         } = recovered;
+        config.classes = secrets::with_key_class(config.classes.take(), &secrets);
         let has_run = notes.is_some() || !releases.is_empty() || !floor.versions.is_empty();
         let [notes, spare] =
             [notes, spare_clock].map(|it| it.and_then(|bytes| Notes::from_bytes(&bytes)).unwrap_or_default());
@@ -118,6 +122,8 @@ impl State {
                 && clock.is_lost_at_boot();
         let earliest = notes.earliest();
         heard_file::remind(&heard, &mut catalog);
+        files.given_up = given_up.unwrap_or_default();
+        heard_file::remind(&files.given_up, &mut catalog);
         notes.remind(&mut catalog, &clock, now.uptime);
         witnesses::resume(earliest, &catalog, &mut clock, now);
         catalog.tell_dates(&mut clock, now.uptime);
@@ -137,7 +143,6 @@ impl State {
             spring: Spring::new(seed),
             config,
             is_on_battery: false,
-            has_no_outlet: false,
             is_listener: false,
             clock,
             admission,
@@ -147,6 +152,7 @@ impl State {
             dues: Dues::default(),
             files,
             fresh_draw: None,
+            secrets,
             setbacks,
             vain_writes,
             upkeep,
@@ -171,10 +177,6 @@ impl State {
         state.replan(now);
         state.keep_up();
         state
-    }
-
-    pub fn wanted(&self) -> &[Wanted] {
-        &self.wanted
     }
 
     pub fn for_links(&mut self) -> (View<'_>, Effects<'_>) {

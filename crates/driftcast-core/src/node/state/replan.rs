@@ -18,7 +18,7 @@ use crate::{ClassId, Now, Uptime};
 impl State {
     /// Whether the device holds the classes that it does not take.
     pub(in crate::node) fn relays(&self) -> bool {
-        !self.is_on_battery && !self.has_no_outlet
+        !self.is_on_battery && !self.catalog.has_no_outlet
     }
 
     pub fn replan_if_stale(&mut self, now: Now) {
@@ -30,6 +30,7 @@ impl State {
     pub(super) fn replan(&mut self, now: Now) {
         self.agenda.plan_is_stale = false;
         self.agenda.jobs.reconsider();
+        self.review_secret_classes();
         self.measure_ways_back();
         self.judge_rollouts(now.uptime);
         self.sort_in_between(now.uptime);
@@ -123,14 +124,14 @@ impl State {
         for (id, class) in &mut self.catalog.classes {
             let short_bytes = short_of_memory.get(id).copied().unwrap_or(0);
             if std::mem::replace(&mut class.work.short_memory_bytes, short_bytes) == 0 && short_bytes > 0 {
-                let (name, version) = (&class.name, class.next_version());
+                let (name, version) = (class.name.shown(), class.next_version());
                 let message =
                     format!("{name} version {version} needs {short_bytes} bytes more memory than the limit leaves");
                 self.agenda.report_trouble(message);
             }
             let short_bytes = short.get(id).copied().unwrap_or(0);
             if std::mem::replace(&mut class.work.short_bytes, short_bytes) == 0 && short_bytes > 0 {
-                let (name, version) = (&class.name, class.next_version());
+                let (name, version) = (class.name.shown(), class.next_version());
                 let message =
                     format!("{name} version {version} needs {short_bytes} bytes more than the storage cap leaves");
                 self.agenda.report_trouble(message);
@@ -169,6 +170,7 @@ impl State {
         if self.setbacks.rejection(&release).is_some_and(|rejection| rejection.retry_at > now.uptime)
             || !payloads.iter().all(|spec| self.payloads.is_whole(spec.id))
             || !self.catalog.vouches_for(class, &release)
+            || !class.can_read(&release)
             || release.version.epoch() > self.files.saved_epoch
         {
             return;

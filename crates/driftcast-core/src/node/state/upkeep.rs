@@ -37,7 +37,7 @@ impl State {
 
     /// Changes [`Config::classes`](crate::node::Config::classes), with the same result as a start with them.
     pub fn take_classes(&mut self, classes: Option<BTreeSet<ClassName>>) {
-        self.config.classes = classes;
+        self.config.classes = super::secrets::with_key_class(classes, &self.secrets);
         let Self { catalog, config, clock, .. } = self;
         config.classes.iter().flatten().for_each(|name| _ = catalog.entry(name, config));
         catalog.classes.values_mut().for_each(|class| class.follow(config));

@@ -4,6 +4,7 @@ mod admission;
 mod budgets;
 mod delegates;
 pub mod line;
+mod nonces;
 mod quiet;
 mod silence;
 mod slow_solves;

@@ -1,7 +1,7 @@
 //! Makes all the symbols of an edition and their tree. That needs its units, and no key.
 
 use super::{Edition, Known, LEAVES, Table, Window};
-use crate::payload::tree::Salt;
+use crate::payload::proof::Salt;
 use crate::payload::{MerkleCap, Node, Nodes, SUBTREE_HEIGHT, SUBTREE_LEAVES, Subtree};
 
 /// A whole edition, of at most 1.8 MB.

@@ -7,7 +7,7 @@ use driftcast_format::statement::{BlindSpot, Lineage, Place, Rank, STAGED_STEP};
 use driftcast_format::{Timestamp, Version};
 
 use super::rollouts::{Act, Offer, Terms, record};
-use crate::history::{Arrivals, Digest, History, Lane, Mark, Sight, Source};
+use crate::history::{Arrivals, Digest, History, Mark, Sight, Source, Stripe};
 
 /// Shorter than [`SKEW_CS`].
 const TICK_CS: u64 = 200;
@@ -217,7 +217,7 @@ impl World {
     /// Every replica and device has one first decision.
     pub fn new(is_urgent: bool, old_rule: Option<OldRule>) -> Self {
         let (true_cs, mut replica) = (180_000_000_000, Replica { epoch: 1, ..Replica::default() });
-        let first = next_mark(&replica, [0; 2], is_urgent, Timestamp(true_cs), Lane::Only);
+        let first = next_mark(&replica, [0; 2], is_urgent, Timestamp(true_cs), Stripe::Only);
         replica.history.add(first.clone(), Source::Log);
         Self {
             old_rule,
@@ -391,13 +391,13 @@ impl World {
         if self.old_rule == Some(OldRule::LeapsACentury) && self.may_leap == Some(true) && machine == 0 {
             (self.may_leap, is_urgent, now.0) = (Some(false), true, now.0 + CENTURY_CS);
         }
-        // Decisions with bundles of their own must be told apart even under one version. Those of a rollout need lanes.
-        let lane = match request {
-            _ if act == Act::Publish && self.truths.iter().all(|truth| truth.offer.staged.is_none()) => Lane::Only,
-            Request::Outage => Lane::Apart(machine as u8),
-            _ => Lane::Shared,
+        // Decisions with bundles of their own must be told apart even under one version. Those of a rollout need stripes.
+        let stripe = match request {
+            _ if act == Act::Publish && self.truths.iter().all(|truth| truth.offer.staged.is_none()) => Stripe::Only,
+            Request::Outage => Stripe::Apart(machine as u8),
+            _ => Stripe::Shared,
         };
-        let mark = next_mark(&replica, [self.truths.len(), offer.general], is_urgent, now, lane);
+        let mark = next_mark(&replica, [self.truths.len(), offer.general], is_urgent, now, stripe);
         let mark = Mark { issued: job.began, ..mark };
         // Two decisions with one version and one general bundle have one name, so no history can tell them apart.
         if self.truths.iter().any(|truth| (truth.version, truth.offer.general) == (mark.rank.version, offer.general)) {
@@ -593,10 +593,10 @@ fn next_mark(
     [decision, bundle]: [usize; 2],
     is_urgent: bool,
     now: Timestamp,
-    lane: Lane,
+    stripe: Stripe,
 ) -> Mark {
     let (version, (lineage, included)) =
-        (lane.from(history.next_version(*epoch, now).unwrap()).unwrap(), history.succession());
+        (stripe.from(history.next_version(*epoch, now).unwrap()).unwrap(), history.succession());
     let (urgent, content) = (if is_urgent { version } else { included }, digest(bundle));
     Mark { rank: Rank { version, decision: version, urgent, content }, issued: now, position: decision as u64, lineage }
 }

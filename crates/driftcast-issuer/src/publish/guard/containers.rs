@@ -3,6 +3,7 @@
 //! This is file carving: a compressed stream is known by its signature wherever it starts. So tar, cpio, ar and
 //! every other archive that stores its members as they are needs no parser.
 
+use driftcast_archive::MAX_UNPACKED_BYTES;
 use rayon::prelude::*;
 
 use super::Refusal;
@@ -10,7 +11,6 @@ use super::encodings::{Decoded, ENCODINGS};
 use super::streams::{Flaw, SIGNATURES, Unpacked, unpack};
 
 pub(super) const MAX_DEPTH: usize = 8;
-pub(super) const MAX_UNPACKED_BYTES: u64 = 1_000_000_000;
 /// A longer stream is searched in pieces of this size, so memory does not grow with what it unpacks to.
 const PIECE_BYTES: usize = 8 << 20;
 /// Pieces overlap by more than any key, or any header of a zip member.

@@ -11,14 +11,15 @@ mod lines;
 pub mod opa;
 mod private_keys;
 mod streams;
-pub mod tarball;
 #[cfg(test)]
 mod tests;
 mod words;
 
+use driftcast_archive::MAX_UNPACKED_BYTES;
+pub use driftcast_archive::tarball;
 use driftcast_format::ClassName;
 
-use containers::{MAX_DEPTH, MAX_NESTED_BYTES, MAX_UNPACKED_BYTES};
+use containers::{MAX_DEPTH, MAX_NESTED_BYTES};
 
 /// A bundle that is about to be published, and what the issuer has published before.
 #[derive(Clone, Copy, Debug)]

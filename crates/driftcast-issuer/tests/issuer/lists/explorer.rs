@@ -44,10 +44,12 @@ struct World {
     /// The states that have been read, with the additions in each.
     states: Vec<(Seen, BTreeSet<String>)>,
     story: Vec<String>,
+    /// Each bulk addition also has these ids, which are too many for the urgent part.
+    mass: Vec<Id>,
 }
 
 impl World {
-    fn new(seed: u64, is_shared: bool) -> Self {
+    fn new(seed: u64, is_shared: bool, mass: usize) -> Self {
         let bucket = is_shared.then(|| FakeDisk::new(seed));
         let machines = bucket.as_ref().map_or_else(|| vec![Rig::new(seed)], |bucket| pair(seed, bucket).into());
         Desk::create(&machines[0], "");
@@ -55,7 +57,8 @@ impl World {
         let (lists, rng) = (machines.iter().map(|_| [None, None]).collect(), fastrand::Rng::with_seed(seed));
         let backups = machines.iter().map(|rig| rig.disk.snapshot(&rig.paths.dir)).collect();
         let (additions, removals, states, story) = Default::default();
-        Self { rng, bucket, machines, lists, backups, additions, removals, states, story }
+        let mass = (0..mass).map(|number| number.to_string().parse().unwrap()).collect();
+        Self { rng, bucket, machines, lists, backups, additions, removals, states, story, mass }
     }
 
     fn issuer(&self, machine: usize) -> Result<Issuer, IssuerError> {
@@ -116,7 +119,8 @@ impl World {
         let is_safe = |uploaded: Result<(), IssuerError>| !is_disk_failing || uploaded.is_ok();
         match action {
             0..3 => {
-                let change = change(name(self.additions.len()), None);
+                let mut change = change(name(self.additions.len()), None);
+                change.ids.extend(self.mass.iter().filter(|_| pace == Pace::Bulk).cloned());
                 self.additions.push(Addition { id, machine, is_safe: false, is_urgent: pace == Pace::Urgent });
                 list.record([&change], rig.tick())?;
                 self.additions.last_mut().unwrap().is_safe = is_safe(list.upload());
@@ -184,8 +188,9 @@ impl World {
             [Round::Routine, Round::Urgent].iter().all(|it| list.backlog(*it, false).unwrap().is_empty()),
             "{story}"
         );
-        let listed = on_devices(&issuer);
-        assert_eq!(listed, list.ids(), "{story}");
+        let (listed, mut logged) = (on_devices(&issuer), list.ids());
+        logged.sort();
+        assert_eq!(listed, logged, "{story}");
         let classes = issuer.classes().unwrap();
         assert!(classes.iter().all(|it| it.conflict.is_none() && it.vouched), "{classes:?} after\n{story}");
         for id in BTreeSet::from_iter(self.additions.iter().map(|it| &it.id)) {
@@ -207,10 +212,10 @@ fn name(addition: usize) -> String {
 }
 
 /// `LIST_SEEDS=5000` explores further.
-fn explore(is_shared: bool) {
+fn explore(is_shared: bool, mass: usize) {
     for seed in 0..std::env::var("LIST_SEEDS").map_or(25, |seeds| seeds.parse().unwrap()) {
         println!("seed {seed}");
-        let mut world = World::new(seed, is_shared);
+        let mut world = World::new(seed, is_shared, mass);
         (0..STEPS).for_each(|_| world.step());
         world.finish();
     }
@@ -218,10 +223,15 @@ fn explore(is_shared: bool) {
 
 #[test]
 fn no_acknowledged_change_is_lost_in_a_directory() {
-    explore(false);
+    explore(false, 0);
 }
 
 #[test]
 fn no_acknowledged_change_is_lost_between_two_machines() {
-    explore(true);
+    explore(true, 0);
+}
+
+#[test]
+fn no_acknowledged_change_is_lost_between_bases_that_were_signed_apart() {
+    explore(true, 2_001);
 }

@@ -168,6 +168,27 @@ fn many_commands_leave_few_files_and_lose_nothing() {
     assert_eq!(Desk::open(&machines[1]).list.ids().len(), 200);
 }
 
+#[test]
+fn a_state_stays_short_and_exact_however_many_machines_have_written() {
+    let bucket = FakeDisk::new(0);
+    let [a, b] = pair(1, &bucket);
+    let desk = Desk::create(&a, "");
+    let job = |id: &str| {
+        // A machine is known by its name, so each of these is a new one.
+        let list = b.issuer.clone().on_machine(format!("job {}", b.tick().0)).list(&class("cards")).unwrap();
+        list.record([&change(id, Pace::Routine, None)], b.tick()).and_then(|_| list.upload()).unwrap();
+    };
+    (0..30).for_each(|number| job(&format!("{number:02}")));
+    desk.list.download().unwrap();
+    let seen = desk.list.seen();
+    job("01");
+    desk.list.download().unwrap();
+    let machines = std::collections::BTreeSet::from_iter(desk.list.history(None).map(|it| it.machine));
+    assert!(machines.len() > 30 && seen.to_tag(&class("cards")).len() < 300 && desk.list.has_seen(&seen));
+    desk.record(change("00 01 29", Pace::Routine, Some(seen)));
+    assert_eq!(Vec::from_iter(ids("00 01 29").iter().map(|id| desk.list.has(id))), [false, true, false]);
+}
+
 /// Signs the urgent part, and lets another process do `meanwhile` between the making of its file and the commit.
 fn sign_around(desk: &Desk<'_>, meanwhile: impl Fn(&Desk<'_>)) {
     let readings = std::cell::Cell::new(0);

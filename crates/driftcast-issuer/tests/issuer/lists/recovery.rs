@@ -1,6 +1,10 @@
 //! A list through restores, losses, rotations and thefts.
 
+use driftcast_core::parcel::Parcel;
 use driftcast_core::patch::list::{Finding, ListFile, look_up};
+use driftcast_core::payload::PayloadSpec;
+use driftcast_core::statement::Release;
+use driftcast_core::{Bytes, Timestamp, sha256};
 use driftcast_issuer::lists::{Doubt, Pace, Round};
 use driftcast_issuer::{Change, Revocation};
 use driftcast_store::{Access, Disk, FakeDisk};
@@ -14,6 +18,10 @@ fn doubt(desk: &Desk<'_>) -> Option<Doubt> {
 
 fn resume(rig: &Rig, found: &str) -> usize {
     rig.issuer.resume_list(&class("cards"), "ann", ids(found), &|| rig.tick()).unwrap()
+}
+
+fn payload_in(parcel: &Parcel, spec: &PayloadSpec) -> Option<Bytes> {
+    parcel.payloads.iter().map(|payload| payload.bytes.clone()).find(|bytes| spec.matches(&sha256(bytes)))
 }
 
 fn has_conflict(rig: &Rig) -> bool {
@@ -82,7 +90,13 @@ fn a_restored_issuer_keeps_the_ids_that_it_hears_and_otherwise_lets_no_device_ca
         if has_heard {
             parts.iter().for_each(|(release, _)| _ = rig.hear(release));
             rig.issuer.report_neighbour().unwrap();
-            assert_eq!((desk.list.recall(&fleet, rig.tick()).unwrap(), desk.list.has_forgotten().unwrap()), (2, false));
+            assert_eq!(
+                (
+                    desk.list.recall(&|spec| payload_in(&fleet, spec), rig.tick()).unwrap(),
+                    desk.list.has_forgotten().unwrap()
+                ),
+                (2, false)
+            );
         }
         desk.add("new", Pace::Urgent);
         desk.sign(Round::Urgent);
@@ -128,6 +142,21 @@ fn lost_signed_files_are_made_again_from_the_log() {
 }
 
 #[test]
+fn a_base_is_due_at_once_if_the_urgent_file_needs_one_that_is_still_to_come() {
+    let rig = Rig::new(1);
+    Desk::create(&rig, "a").add(&String::from_iter((0..5_000).map(|n| format!("{n} "))), Pace::Routine);
+    rig.disk.remove_tree(&rig.paths.dir.join("payloads").join(hex::encode(class("cards+urgent").id().0)));
+    let desk = Desk::open(&rig);
+    let is_pressing =
+        || desk.list.prepare(false).and_then(|()| desk.list.backlog(Round::Routine, false)).unwrap().is_pressing();
+    desk.add("b", Pace::Urgent);
+    desk.sign(Round::Urgent);
+    assert!(is_pressing());
+    desk.sign(Round::Routine);
+    assert!(!is_pressing());
+}
+
+#[test]
 fn two_machines_that_signed_apart_end_with_the_union_and_no_conflict() {
     let bucket = FakeDisk::new(0);
     let [a, b] = pair(1, &bucket);
@@ -147,6 +176,72 @@ fn two_machines_that_signed_apart_end_with_the_union_and_no_conflict() {
     here.sign(Round::Urgent);
     assert_eq!(on_devices(&a.issuer), ids("a b both routine"));
     assert_eq!((here.sign_all(), has_conflict(&a)), (ids("a b both routine"), false));
+}
+
+#[test]
+fn a_machine_whose_additions_are_displaced_signs_the_ids_of_both_once_and_logs_only_its_own() {
+    let bucket = FakeDisk::new(0);
+    let [a, b] = pair(1, &bucket);
+    let (here, there, alone) = (Desk::create(&a, "old"), Desk::open(&b), b.issuer.without_store());
+    b.issuer.export().unwrap();
+    there.record(change("b", Pace::Urgent, None));
+    there.list.sign_alone(Round::Urgent, &|| b.tick()).unwrap();
+    a.clock.set(Timestamp(b.tick().0 + 1_000));
+    here.add("a", Pace::Urgent);
+    let (winner, fleet) = (here.sign(Round::Urgent).remove(0).release, a.issuer.export().unwrap());
+    b.clock.set(Timestamp(a.tick().0 + 1_000));
+    alone.adopt(&a.trust(), std::slice::from_ref(&winner), None).unwrap();
+    there.list.overhear(&|spec| payload_in(&fleet, spec)).unwrap();
+    assert!(!there.list.backlog(Round::Urgent, true).unwrap().is_empty());
+    let both = there.list.sign_alone(Round::Urgent, &|| b.tick()).unwrap().remove(0).release;
+    assert_eq!((on_devices(&alone), there.list.ids()), (ids("a b old"), ids("b old")));
+
+    let fleet = alone.export().unwrap();
+    a.hear(&both);
+    here.list.overhear(&|spec| payload_in(&fleet, spec)).unwrap();
+    assert!(here.sign(Round::Urgent).is_empty() && there.list.backlog(Round::Urgent, true).unwrap().is_empty());
+}
+
+#[test]
+fn a_mass_revocation_without_the_bucket_goes_in_a_base_which_shows_what_its_signer_knew() {
+    let bucket = FakeDisk::new(0);
+    let [a, b] = pair(1, &bucket);
+    let (here, there) = (Desk::create(&a, "old"), Desk::open(&b));
+    b.issuer.export().unwrap();
+    here.add("a", Pace::Routine);
+    let shared = here.sign(Round::Routine).remove(0).release;
+    let many = String::from_iter((0..5_000).map(|n| format!("{n:016} ")));
+    there.record(change(&many, Pace::Bulk, None));
+    let [base, _notice] = &there.list.sign_alone(Round::Routine, &|| b.tick()).unwrap()[..] else { panic!() };
+    let sent = on_devices(&b.issuer.without_store());
+    assert_eq!((sent.len(), base.record.urgent), (5_001, false));
+    let lacks = |later: &Release, earlier: &Release| {
+        later.lineage.known_urgent.as_ref().unwrap().lacks(later.version, earlier.version)
+    };
+    assert!(lacks(&base.release, &shared) && lacks(&shared, &base.release));
+
+    b.issuer.finish().unwrap();
+    assert_eq!((here.sign_all().len(), has_conflict(&a)), (5_002, false));
+    here.add("later", Pace::Routine);
+    let later = here.sign(Round::Routine).remove(0).release;
+    assert!(!lacks(&later, &shared) && !lacks(&later, &base.release));
+}
+
+#[test]
+fn a_removal_spares_an_addition_that_a_restored_machine_stamps_before_it() {
+    let bucket = FakeDisk::new(0);
+    let [a, _] = pair(1, &bucket);
+    let desk = Desk::create(&a, "old");
+    let (backups, then) = ([&a.paths.dir, &a.paths.floor].map(|dir| a.disk.snapshot(dir)), a.tick());
+    a.clock.set(Timestamp(then.0 + 30_000));
+    let seen = desk.add("a", Pace::Routine);
+    desk.remove("a", Pace::Routine);
+    backups.iter().for_each(|backup| a.disk.restore(backup));
+
+    let list = a.issuer.known_list(&class("cards")).unwrap();
+    list.record([&change("a", Pace::Urgent, None)], then).unwrap();
+    list.download().unwrap();
+    assert_eq!((list.ids(), list.has_seen(&seen)), (ids("a old"), false));
 }
 
 #[test]
@@ -212,6 +307,8 @@ fn the_bucket_alone_cannot_change_a_list_and_nor_can_a_revoked_key() {
     assert_eq!(desk.sign_all(), ids("a"));
 
     a.rotate(&revocation());
-    thief.list.upload().unwrap();
+    let objects = || bucket.files().iter().filter(|(path, _)| path.extension() == Some("changes".as_ref())).count();
+    let before = objects();
+    assert!(thief.list.upload().is_err() && objects() > before, "it must be uploaded, and not acknowledged");
     assert_eq!(desk.sign_all(), ids("a"));
 }

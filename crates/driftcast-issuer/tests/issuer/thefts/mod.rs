@@ -85,7 +85,7 @@ fn revoked_during_an_outage([old, denied]: &[Bytes; 2]) -> ([Rig; 2], Station, R
     first.issuer = first.issuer.clone().on_machine("first");
     second.issuer = second.issuer.clone().on_machine("second");
     first.publish("list", old);
-    second.issuer.claim_lane().unwrap();
+    second.issuer.claim_stripe().unwrap();
     let (alone, mut truck) = (second.issuer.without_store(), Station::device(&first.trust()));
     let release = alone.publish(&class("list"), denied.clone(), true, first.tick()).unwrap().release;
     truck.import(alone.export().unwrap());

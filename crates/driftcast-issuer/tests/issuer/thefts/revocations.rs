@@ -235,7 +235,7 @@ fn a_plain_revocation_takes_back_a_thiefs_unheard_release_only_where_the_log_can
             if machines == 2 {
                 signer = second;
                 signer.issuer = signer.issuer.clone().on_machine("second");
-                signer.issuer.claim_lane().unwrap();
+                signer.issuer.claim_stripe().unwrap();
                 signer.issuer = signer.issuer.without_store();
             }
         }

@@ -14,7 +14,7 @@ use driftcast_core::statement::Draw;
 pub(super) use self::terms::Watch;
 use self::terms::{has_bad_disk, unseen_lead};
 use super::ledger::{Class, Ledger};
-use super::world::{Place, World};
+use super::world::{Signing, World};
 use super::{EARLY_SLACK, Findings, LATE_SLACK, Promise, Time, seconds};
 use crate::record::{Digest, EventKind};
 use crate::scenario::{Action, DeviceId};
@@ -23,10 +23,10 @@ use crate::scenario::{Action, DeviceId};
 pub(super) struct Rollouts {
     pub parts: BTreeMap<(Class, u64), Part>,
     /// The stages that the issuer refused.
-    pub given_up: BTreeSet<Place>,
+    pub given_up: BTreeSet<Signing>,
     generals: BTreeMap<(Class, u64), Digest>,
     /// The promotions that were made.
-    made: BTreeSet<Place>,
+    made: BTreeSet<Signing>,
     draws: HashMap<DeviceId, Draw>,
     /// By staged release: who could pass it on, and from when.
     carried: HashMap<(Class, u64), Vec<(DeviceId, Time)>>,
@@ -35,7 +35,7 @@ pub(super) struct Rollouts {
 /// A version's part in a rollout.
 #[derive(Clone, Copy)]
 pub(super) struct Part {
-    pub place: Place,
+    pub place: Signing,
     /// By the record.
     pub signed: Time,
     pub due: Time,
@@ -54,25 +54,25 @@ pub(super) enum Role {
 
 impl Rollouts {
     /// Whether the device is scored on a release. For a stage, it must be one of those that the stage adds.
-    pub fn adds(&self, world: &World, place: Place, device: DeviceId) -> bool {
-        let before = place.promotion.checked_sub(1).map(|promotion| Place { promotion, ..place });
+    pub fn adds(&self, world: &World, place: Signing, device: DeviceId) -> bool {
+        let before = place.promotion.checked_sub(1).map(|promotion| Signing { promotion, ..place });
         self.includes(world, place, device) && !before.is_some_and(|before| self.includes(world, before, device))
     }
 
     /// A stage is not scored if it was refused, or if the run or the rollout ends before it opens.
-    pub fn is_scored(&self, world: &World, place: Place) -> bool {
+    pub fn is_scored(&self, world: &World, place: Signing) -> bool {
         let ends = world.places_from(place).filter(|later| later.bundle > place.bundle).map(|later| world.due(later));
         world.stage(place).is_none()
             || (!self.given_up.contains(&place) && world.opens(place) < ends.fold(world.duration, Time::min))
     }
 
     /// Those who could pass on this stage or a later one of its rollout, and from when.
-    pub fn carriers(&self, place: Place) -> impl Iterator<Item = (DeviceId, Time)> {
+    pub fn carriers(&self, place: Signing) -> impl Iterator<Item = (DeviceId, Time)> {
         let stages = self.parts.iter().filter(move |(_, part)| (place..place.end()).contains(&part.place));
         stages.filter_map(|(release, _)| self.carried.get(release)).flatten().copied()
     }
 
-    fn includes(&self, world: &World, place: Place, device: DeviceId) -> bool {
+    fn includes(&self, world: &World, place: Signing, device: DeviceId) -> bool {
         world.stage(place).zip(world.scenario.group(device)).is_none_or(|(stage, group)| {
             stage.audience.includes(self.draws.get(&device).copied().unwrap_or(Draw::LAST), &group.member_of)
         })
@@ -89,7 +89,7 @@ impl Ledger {
         findings: &mut Findings,
     ) -> Result<()> {
         let stage = |bundle, promotion| {
-            let place = Place { bundle, promotion };
+            let place = Signing { bundle, promotion };
             world
                 .stage(place)
                 .map(|stage| (place, stage))
@@ -158,7 +158,7 @@ impl Ledger {
         for device in world.scored().into_iter().filter(|device| !self.rollouts.draws.contains_key(device)) {
             findings.fail(Promise::Record, format!("{} has no draw", world.scenario.roster.name(device)));
         }
-        for place @ Place { bundle, promotion } in world.places() {
+        for place @ Signing { bundle, promotion } in world.places() {
             let is_missing = promotion > 0 && world.due(place) < world.duration && !self.rollouts.made.contains(&place);
             match self.rollouts.given_up.contains(&place) {
                 true if is_shaken(world) => findings.note("stages that the issuer refused after a fault", 1),
@@ -173,7 +173,7 @@ impl Ledger {
         }
         self.match_generals(world, findings);
         for (&(class, version), &Part { place, signed, role, .. }) in &self.rollouts.parts {
-            let (name, Place { bundle, promotion }) = (&self.classes[class], place);
+            let (name, Signing { bundle, promotion }) = (&self.classes[class], place);
             let is_early =
                 signed + EARLY_SLACK + unseen_lead(world, DeviceId::ISSUER, signed) < world.not_before(place);
             if role == Role::Plain && (is_early || !world.is_for_everyone(place)) {

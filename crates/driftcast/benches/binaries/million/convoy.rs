@@ -9,6 +9,7 @@ use driftcast::daemon::Clock;
 use driftcast_core::Uptime;
 use driftcast_core::wire::Part;
 
+use super::census;
 use super::light::{NEVER, Truck, Turn};
 use super::load::{ARRIVAL_US, FIRST_HOST, Roster};
 use super::path::{Path, Wheel};
@@ -39,7 +40,7 @@ impl Lane {
     }
 }
 
-/// What happens to a truck. Most have the place of a gateway.
+/// What happens to a truck. Most have the number of a gateway.
 enum Event {
     Alarm(Uptime),
     Frame(usize, Vec<u8>),
@@ -108,10 +109,11 @@ impl Convoy {
         }
         let straggler = FIRST_HOST + self.witness.tally.straggler.load(Relaxed);
         if self.lane.hosts.contains(&straggler) {
+            let (truck, alarm) = &self.trucks[(straggler - self.lane.hosts.start) as usize];
+            println!("    a straggler: {truck}; acts in {} s", alarm.since(self.clock.now().uptime) / 1_000_000);
             self.witness.tally.straggler.store(0, Relaxed);
-            println!("    a straggler: {}", self.trucks[(straggler - self.lane.hosts.start) as usize].0);
         }
-        let (mut has_emptied, mut counts) = (true, [0; 2]);
+        let (mut has_emptied, mut counts) = (true, census::Counts::default());
         for place in self.watch.readable() {
             has_emptied &= self.receive(place);
         }
@@ -120,8 +122,12 @@ impl Convoy {
             && let Some(((number, event), late_us)) = self.events.take(now)
         {
             (served, lag_us) = (served + 1, lag_us.max(late_us));
-            counts[0] += u64::from(matches!(event, Event::Sent(..)));
-            counts[1] += u64::from(matches!(event, Event::Frame(..) | Event::Symbols(..)));
+            match &event {
+                Event::Alarm(_) => {}
+                Event::Sent(_, frame) => counts[census::going_up(frame)] += 1,
+                Event::Frame(_, frame) => counts[census::going_down(frame)] += 1,
+                Event::Symbols(..) => counts[census::SYMBOLS] += 1,
+            }
             self.serve(now, number, event);
         }
         if served > 0 {
@@ -129,8 +135,7 @@ impl Convoy {
             tally.note(self.arrivals.drain(..));
             tally.useful_bytes.fetch_add(std::mem::take(&mut self.useful_bytes), Relaxed);
             board.wrong.fetch_add(std::mem::take(&mut self.wrong), Relaxed);
-            board.sent_frames.fetch_add(counts[0], Relaxed);
-            board.received_frames.fetch_add(counts[1], Relaxed);
+            self.path.censuses[0].add(counts);
             board.longest_lag_us.fetch_max(lag_us, Relaxed);
         }
         has_emptied && served < EVENTS_A_TURN
@@ -140,7 +145,8 @@ impl Convoy {
         let now = self.clock.now().uptime;
         for (number, host) in self.lane.hosts.clone().enumerate() {
             if self.roster.wave_of(host - FIRST_HOST) == self.waves {
-                self.trucks[number].0.start(self.gateways.len(), now + fastrand::u64(..ARRIVAL_US));
+                let peers = self.roster.peers_of(host - FIRST_HOST);
+                self.trucks[number].0.start(&peers, self.gateways.len(), now + fastrand::u64(..ARRIVAL_US));
                 self.set_alarm(number);
             }
         }

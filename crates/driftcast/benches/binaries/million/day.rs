@@ -7,16 +7,15 @@ use std::time::{Duration, Instant};
 
 use super::flood::Flood;
 use super::office::{self, LISTS};
-use super::scene::{PATIENCE_S, Plan, Round, Scene, gateway_at};
+use super::scene::{MOST_REAL_NODES, PATIENCE_S, Plan, Round, Scene, gateway_at};
 use super::site::{self, Cores};
 use super::tally::{Bundle, Goal};
-use super::{chosen, record_faults, record_rounds, trucks};
+use super::{chosen, record_faults, record_rounds};
 use crate::support::crowd::most_open_files;
 use crate::{Sheet, Target};
 
 const SCENES: [&str; 10] = ["50kB", "500kB", "8MB", "narrow", "junk", "waking", "lost", "streams", "pair", "whole"];
 const TRUCKS: u32 = 250_000;
-const GBIT: u64 = 1_000_000_000;
 /// A stamp of the default size takes too long for several revocations a second.
 const QUICK_STAMPS: &[&str] = &["--stamp-bits", "8"];
 /// Datagrams a second. That is 60 times the keepalives.
@@ -26,11 +25,10 @@ const WAVES: usize = 4;
 const DAY_S: u64 = 80;
 
 pub fn measure(sheet: &mut Sheet) {
-    let cores = Cores::allowed();
-    let (trucks, gateways, round_trips_ms, loss) = (trucks(TRUCKS), 1, 70..=350, 0.02);
+    let (cores, plan) = (Cores::allowed(), Plan::new(TRUCKS, MOST_REAL_NODES));
     // A smaller fleet gets a narrower uplink, so that it is as full.
-    let rate_bps = 10 * GBIT * u64::from(trucks) / u64::from(TRUCKS);
-    let plan = Plan { trucks, gateways, rate_bps, round_trips_ms, loss, issuer_flags: &[], later_waves: 0, bundles: 0 };
+    let rate_bps = plan.rate_bps * u64::from(plan.trucks) / u64::from(TRUCKS);
+    let plan = Plan { rate_bps, round_trips_ms: 70..=350, ..plan };
     let narrow = Plan { rate_bps: rate_bps / 10, ..plan.clone() };
     let (pair, quick) = (Plan { gateways: 2, ..plan.clone() }, Plan { issuer_flags: QUICK_STAMPS, ..plan.clone() });
     let day = Plan { gateways: 2, later_waves: WAVES, bundles: BUNDLES, ..quick.clone() };
@@ -84,7 +82,7 @@ fn beside_bulk<'a>(sheet: &mut Sheet, mut scene: Scene<'a>, bytes: usize, target
 
 fn under_junk<'a>(sheet: &mut Sheet, mut scene: Scene<'a>) -> Scene<'a> {
     start_bulk(&scene, 8_000_000);
-    let (calm, per_s) = (scene.measure_revocation(|_| ()), JUNK_A_TRUCK * f64::from(scene.load.roster.trucks));
+    let (calm, per_s) = (scene.measure_revocation(|_| ()), JUNK_A_TRUCK * f64::from(scene.load.roster.plan.trucks));
     let flood = site::on(scene.cores.beside_servers(1), || {
         Flood::start(gateway_at(0), per_s as usize, &scene.office.parcel, &scene.load.lanes)
     });
@@ -109,7 +107,7 @@ fn waking<'a>(sheet: &mut Sheet, mut scene: Scene<'a>, is_restarted: bool) -> Sc
     let [time, cpu] = if is_restarted { [Target::None; 2] } else { [Target::AtMost(16.0), Target::AtMost(80.0)] };
     let what = if is_restarted { "all wake behind, after a restart" } else { "all wake nine revocations behind" };
     let (each_us, each_bytes) =
-        (scene.each_us(&round.spent), round.spent.carried_bytes / u64::from(scene.load.roster.trucks));
+        (scene.each_us(&round.spent), round.spent.carried_bytes / u64::from(scene.load.roster.plan.trucks));
     record_rounds(sheet, what, &[round], time);
     sheet.record("  the gateway's CPU for each truck", &[each_us], "µs", cpu);
     sheet.record("  sent to each", &[each_bytes as f64], "B", Target::None);
@@ -189,6 +187,6 @@ fn whole<'a>(sheet: &mut Sheet, mut scene: Scene<'a>) -> Scene<'a> {
     scene
 }
 
-fn sleep_until(then: Instant) {
+pub fn sleep_until(then: Instant) {
     std::thread::sleep(then.saturating_duration_since(Instant::now()));
 }

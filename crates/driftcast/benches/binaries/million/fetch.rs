@@ -15,23 +15,33 @@ pub struct Fetch {
     pub class: ClassId,
     pub tag: [u8; 4],
     pub is_urgent: bool,
+    /// The position in the log from which its bytes are lacked, unless the truck needs a checkpoint.
+    pub from: Option<u64>,
     pub checklist: Checklist,
 }
 
-/// The payloads that lead to `release` from the one that is `held`, each with how many of its last bytes are lacked.
-pub fn route<'a>(held: Option<&Release>, release: &'a Release) -> Vec<(&'a PayloadSpec, u64)> {
-    let Some(from) = held.and_then(|held| release.offset_of(held.tip())) else {
-        return release.whole().map(|spec| (spec, spec.len)).collect();
+/// A payload of which so many of the last bytes are lacked, from a position in the log if they are steps.
+pub type Leg<'a> = (&'a PayloadSpec, u64, Option<u64>);
+
+/// The payloads that lead to `release`, for a truck that has the log up to a position.
+pub fn route(position: Option<u64>, release: &Release) -> Vec<Leg<'_>> {
+    let Some(from) = position.and_then(|position| release.offset_of(position)) else {
+        return release.whole().map(|spec| (spec, spec.len, None)).collect();
     };
-    let lacked = release.stretches().map(|(offsets, spec)| (spec, offsets.end.saturating_sub(from.max(offsets.start))));
-    lacked.filter(|(_, bytes)| *bytes > 0).collect()
+    let lacked = release.stretches().filter(|(offsets, _)| offsets.end > from);
+    let lacked = lacked.map(|(offsets, spec)| (spec, from.max(offsets.start)..offsets.end));
+    lacked
+        .map(|(spec, offsets)| (spec, offsets.end - offsets.start, Some(release.position_at(offsets.start))))
+        .collect()
 }
 
 impl Fetch {
-    pub fn new(payload: Number, spec: &PayloadSpec, lacked_bytes: u64, class: ClassId, is_urgent: bool) -> Self {
+    pub fn new(payload: Number, (spec, lacked_bytes, from): Leg<'_>, class: ClassId, is_urgent: bool) -> Self {
         let geometry = spec.geometry();
-        let need = geometry.block_symbols - geometry.known_symbols(geometry.blocks - 1, spec.len - lacked_bytes);
-        Self { payload, class, tag: spec.id.tag(), is_urgent, checklist: Checklist::new(geometry, need) }
+        let needs =
+            (0..geometry.blocks).map(|it| geometry.block_symbols - geometry.known_symbols(it, spec.len - lacked_bytes));
+        let checklist = Checklist::new(geometry, needs.sum::<u32>().div_ceil(geometry.blocks));
+        Self { payload, class, tag: spec.id.tag(), is_urgent, from, checklist }
     }
 
     /// Returns how many bytes of the leaves it needed.

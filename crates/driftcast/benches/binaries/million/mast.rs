@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use driftcast::daemon::Clock;
 
+use super::census;
+use super::load::{DAEMONS, FIRST_HOST};
 use super::path::{Path, Wheel};
 use super::port::Port;
 
@@ -29,10 +31,9 @@ impl Mast {
         Self { gateways: gateways.to_vec(), ports, path, crossing, clock, room: Port::room() }
     }
 
-    /// The options of a link that names every gateway through this mast.
-    pub fn peers(&self) -> String {
-        let ports = self.ports[..self.gateways.len()].iter();
-        ports.map(|port| format!("peer=127.0.0.1:{}", port.number())).collect::<Vec<_>>().join("&")
+    /// The port that stands for each gateway.
+    pub fn port_numbers(&self) -> Vec<u16> {
+        self.ports[..self.gateways.len()].iter().map(Port::number).collect()
     }
 
     /// Returns whether it has caught up.
@@ -54,9 +55,16 @@ impl Mast {
                 }
             });
         }
+        let mut counts = census::Counts::default();
         while let Some(((place, from, to, datagram), _)) = self.crossing.take(now) {
             self.ports[place].send(from, to, &datagram);
+            let (truck, kind) = match to.ip() {
+                IpAddr::V4(to) if place < outer => (to, census::going_down(&datagram)),
+                _ => (from, census::going_up(&datagram)),
+            };
+            counts[kind] += u64::from(truck.to_bits() >= FIRST_HOST + DAEMONS);
         }
+        self.path.censuses[1].add(counts);
         has_emptied
     }
 }

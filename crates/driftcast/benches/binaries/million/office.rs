@@ -1,15 +1,17 @@
 //! The issuer, and what it publishes: three lists of revoked keys, and bundles of random bytes.
 
-use std::path::PathBuf;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use driftcast_core::statement::Trust;
 use driftcast_core::{ClassName, sha256};
 
+use super::archive::Archive;
 use super::tally::{Bundle, Tally};
+use crate::machines::DIRS;
 use crate::support::{Fleet, Process, noise, succeeds};
 
-pub const ISSUER_AT: &str = "127.0.0.1:7401";
+const ISSUER_AT: &str = "127.0.0.1:7401";
 /// The first classes are lists. Each later one gets one bundle.
 pub const LISTS: u16 = 3;
 /// A truck takes longer to patch a longer list, and here hundreds of real nodes share each core.
@@ -18,12 +20,14 @@ const FIRST_LIST_BYTES: usize = 1_000;
 const CHANGE_BYTES: usize = 400;
 
 pub struct Office {
-    _daemon: Option<Process>,
+    /// The address of each machine's link, and its daemon.
+    pub issuers: Vec<(SocketAddr, Process)>,
     pub fleet: Fleet,
     pub trust: Trust,
     pub tally: Arc<Tally>,
+    pub archive: Arc<Archive>,
     /// How often each list has been published.
-    revocations: [u16; LISTS as usize],
+    revocations: [u64; LISTS as usize],
     /// What the trucks start with.
     pub parcel: Vec<u8>,
 }
@@ -33,27 +37,37 @@ pub fn class(number: u16) -> ClassName {
 }
 
 impl Office {
-    /// `flags` are those of `issuer init`.
-    pub fn open(flags: &[&str]) -> Self {
-        let fleet = Fleet::with(flags);
+    /// One that has published nothing, and has no daemon yet.
+    pub fn new(fleet: Fleet) -> Self {
         let trust = driftcast::files::read_trust_file(&fleet.trust()).unwrap().trust;
-        let (tally, revocations, parcel) = Default::default();
-        let mut office = Self { _daemon: None, fleet, trust, tally, revocations, parcel };
+        let archive = Archive::new(DIRS.map(|dir| fleet.path(dir).join("payloads")).into()).into();
+        let (issuers, tally, revocations, parcel) = Default::default();
+        Self { issuers, fleet, trust, tally, archive, revocations, parcel }
+    }
+
+    /// One machine, whose lists are ordinary files. `flags` are those of `issuer init`.
+    pub fn open(flags: &[&str]) -> Self {
+        let mut office = Self::new(Fleet::with(flags));
         (0..2 * LISTS).for_each(|number| office.revoke(number % LISTS));
-        let file = office.fleet.path("first.parcel");
-        succeeds(office.fleet.issuer("export").arg(&file));
-        office.parcel = std::fs::read(file).unwrap();
-        office._daemon = Some(office.fleet.start_issuer(&[format!("udp://{ISSUER_AT}")]));
+        office.export();
+        office.issuers.push((ISSUER_AT.parse().unwrap(), office.fleet.start_issuer(&[format!("udp://{ISSUER_AT}")])));
         office
     }
 
+    /// Makes the parcel.
+    pub fn export(&mut self) {
+        let file = self.fleet.path("first.parcel");
+        succeeds(self.fleet.issuer("export").arg(&file));
+        self.parcel = std::fs::read(file).unwrap();
+    }
+
     /// The bundle of a list that the so-manyth revocation from now makes. With 0, it is the newest.
-    pub fn list(&self, class: u16, later: u16) -> Bundle {
+    pub fn list(&self, class: u16, later: u64) -> Bundle {
         Bundle { class, place: self.revocations[usize::from(class)] + later }
     }
 
     pub fn bytes_of_list(&self, Bundle { class, place }: Bundle) -> Vec<u8> {
-        let seed = |place: u16| u64::from(class) << 16 | u64::from(place);
+        let seed = |place: u64| u64::from(class) << 16 | place;
         let changes = (1..=place).flat_map(|place| noise(CHANGE_BYTES, seed(place)));
         noise(FIRST_LIST_BYTES, seed(0)).into_iter().chain(changes).collect()
     }
@@ -63,17 +77,7 @@ impl Office {
         let bundle = self.list(class, 1);
         self.revocations[usize::from(class)] += 1;
         publish(&self.fleet, &self.tally, bundle, &self.bytes_of_list(bundle), &["--urgent"]);
-        // The issuer soon drops a payload that a slow truck may yet be pushed part of.
-        let [current, kept] = self.payloads().map(|folder| folder.join(hex::encode(self::class(class).id().0)));
-        std::fs::create_dir_all(&kept).unwrap();
-        for file in std::fs::read_dir(current).unwrap().flatten() {
-            let _ = std::fs::hard_link(file.path(), kept.join(file.file_name()));
-        }
-    }
-
-    /// Where the issuer keeps its payloads, and where the earlier ones of the lists are.
-    pub fn payloads(&self) -> [PathBuf; 2] {
-        ["issuer/payloads", "kept"].map(|name| self.fleet.path(name))
+        self.archive.refresh();
     }
 }
 

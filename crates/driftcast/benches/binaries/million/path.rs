@@ -6,6 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use driftcast_core::Uptime;
 
+use super::census::Census;
+
 const HEADER_BYTES: usize = 28;
 /// An uplink drops what would wait longer than this.
 const QUEUE_NS: u64 = 200_000_000;
@@ -16,16 +18,18 @@ pub struct Path {
     pub loss: f64,
     pub rate_bps: u64,
     /// When each gateway's uplink will have sent what it has been given, in nanoseconds.
-    free_at_ns: [AtomicU64; 2],
+    free_at_ns: [AtomicU64; 4],
     /// The bytes that the first gateway has sent, with their headers, and the datagrams that found an uplink full.
     pub carried_bytes: AtomicU64,
     pub overflows: AtomicU64,
+    /// Of what has crossed it for light trucks, and for real nodes.
+    pub censuses: [Census; 2],
 }
 
 impl Path {
     pub fn new(round_trips_ms: RangeInclusive<u64>, loss: f64, rate_bps: u64) -> Self {
-        let (free_at_ns, carried_bytes, overflows) = Default::default();
-        Self { round_trips_ms, loss, rate_bps, free_at_ns, carried_bytes, overflows }
+        let (free_at_ns, carried_bytes, overflows, censuses) = Default::default();
+        Self { round_trips_ms, loss, rate_bps, free_at_ns, carried_bytes, overflows, censuses }
     }
 
     /// When so many datagrams from a gateway, of these bytes in all, have left its uplink.

@@ -40,28 +40,38 @@ pub fn overflows() -> BTreeMap<u16, u64> {
 }
 
 /// The cores that this process may use.
-pub struct Cores(Vec<usize>);
+pub struct Cores {
+    all: Vec<usize>,
+    of_a_server: usize,
+    /// How many of the last are left to the issuer.
+    kept: usize,
+}
 
 impl Cores {
     pub fn allowed() -> Self {
         let allowed = sched_getaffinity(None).unwrap();
-        let cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
-        assert!(cores.len() >= 3 * CORES_OF_A_SERVER, "this needs {} cores", 3 * CORES_OF_A_SERVER);
-        Self(cores)
+        let all: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
+        assert!(all.len() >= 3 * CORES_OF_A_SERVER, "this needs {} cores", 3 * CORES_OF_A_SERVER);
+        Self { all, of_a_server: CORES_OF_A_SERVER, kept: 0 }
+    }
+
+    /// The same with so many for each server, and for an issuer that is busy all the time.
+    pub fn with_busy_issuer(of_a_server: usize) -> Self {
+        Self { of_a_server, kept: CORES_OF_A_SERVER, ..Self::allowed() }
     }
 
     /// Those of a gateway or a broker, on which nothing else runs.
     pub fn of_server(&self, number: usize) -> &[usize] {
-        &self.beside_servers(number)[..CORES_OF_A_SERVER]
+        &self.beside_servers(number)[..self.of_a_server]
     }
 
     pub fn beside_servers(&self, servers: usize) -> &[usize] {
-        &self.0[servers * CORES_OF_A_SERVER..]
+        &self.all[servers * self.of_a_server..self.all.len() - self.kept]
     }
 
-    /// The load may use them too, since it has little to do until the issuer has published.
+    /// Unless the issuer is busy, the load may use them too, since it has little to do until the issuer has published.
     pub fn of_issuer(&self) -> &[usize] {
-        &self.0[self.0.len() - CORES_OF_A_SERVER..]
+        &self.all[self.all.len() - CORES_OF_A_SERVER..]
     }
 }
 

@@ -5,11 +5,14 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, RwLock};
 use std::time::Instant;
 
-/// A bundle that was published: the number of its class, and its place among that class's bundles.
+use driftcast_core::{ClassName, Version};
+
+/// A bundle that was published: the number of its class, and its place among that class's bundles. The place of
+/// a [list's](driftcast_core::patch::list) file is its version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Bundle {
     pub class: u16,
-    pub place: u16,
+    pub place: u64,
 }
 
 impl Bundle {
@@ -20,7 +23,10 @@ impl Bundle {
 #[derive(Default)]
 pub struct Tally {
     published: RwLock<BTreeMap<[u8; 32], Bundle>>,
-    arrivals: Mutex<Vec<(Instant, u32, Bundle)>>,
+    /// The numbers of the classes whose files the issuer makes by itself, and the hash that each version was seen with.
+    lists: RwLock<BTreeMap<ClassName, u16>>,
+    pub list_files: Mutex<BTreeMap<Bundle, [u8; 32]>>,
+    pub arrivals: Mutex<Vec<(Instant, u32, Bundle)>>,
     /// A light truck that has not reached a goal, and whose thread should print its state.
     pub straggler: AtomicU32,
     /// Bytes that the issuer did not sign, and bundles that it did not publish.
@@ -32,6 +38,19 @@ pub struct Tally {
 impl Tally {
     pub fn announce(&self, sha256: [u8; 32], bundle: Bundle) {
         self.published.write().unwrap().insert(sha256, bundle);
+    }
+
+    pub fn announce_list(&self, class: ClassName, number: u16) {
+        self.lists.write().unwrap().insert(class, number);
+    }
+
+    /// The same as [`Self::bundle_of`], for any class. A list's version counts as wrong if it is seen with two hashes.
+    pub fn bundle_at(&self, class: &ClassName, version: Version, sha256: &[u8; 32]) -> Option<Bundle> {
+        let Some(&class) = self.lists.read().unwrap().get(class) else { return self.bundle_of(sha256) };
+        let bundle = Bundle { class, place: version.0 };
+        let is_same = self.list_files.lock().unwrap().entry(bundle).or_insert(*sha256) == sha256;
+        self.wrong.fetch_add((!is_same).into(), Relaxed);
+        is_same.then_some(bundle)
     }
 
     /// A hash that was never published counts as wrong.
@@ -106,9 +125,9 @@ impl Goal {
         self.times_s.iter().map(Vec::len).sum::<usize>() as f64 / self.trucks() as f64
     }
 
-    /// A light truck that has yet to reach it.
-    pub fn straggler(&self) -> Option<u32> {
-        (self.first_light..self.lacked.len() as u32).find(|truck| self.lacked[*truck as usize] != 0)
+    /// The light trucks that have yet to reach it.
+    pub fn stragglers(&self) -> impl Iterator<Item = u32> {
+        (self.first_light..self.lacked.len() as u32).filter(|truck| self.lacked[*truck as usize] != 0)
     }
 
     pub fn trucks(&self) -> usize {
@@ -117,14 +136,15 @@ impl Goal {
 
     /// Of the light trucks, and of the real ones.
     pub fn scores(&self) -> [Score; 2] {
-        [0, 1].map(|kind| {
-            let (times_s, count) = (&self.times_s[kind], self.counts[kind]);
-            let until = |percent: usize| times_s.get((percent * count).div_ceil(100).max(1) - 1).copied();
-            Score {
-                times_s: [50, 90, 99, 100].map(|it| until(it).unwrap_or(f64::INFINITY)),
-                missing: count - times_s.len(),
-            }
-        })
+        [0, 1].map(|kind| Score::of(&self.times_s[kind], self.counts[kind]))
+    }
+}
+
+impl Score {
+    /// Of so many trucks, some of which have taken these rising times.
+    pub fn of(times_s: &[f64], count: usize) -> Self {
+        let until = |percent: usize| times_s.get((percent * count).div_ceil(100).max(1) - 1).copied();
+        Self { times_s: [50, 90, 99, 100].map(|it| until(it).unwrap_or(f64::INFINITY)), missing: count - times_s.len() }
     }
 }
 

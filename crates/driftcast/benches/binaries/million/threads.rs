@@ -50,6 +50,15 @@ impl Spent {
     }
 }
 
+/// The processor time of this process's threads that have this name.
+pub fn own_cpu_s(name: &str) -> f64 {
+    let spent_ns = |task: fs::DirEntry| {
+        let [comm, schedstat] = ["comm", "schedstat"].map(|name| fs::read_to_string(task.path().join(name)).ok());
+        comm.filter(|comm| comm.trim_end() == name).and(schedstat)?.split(' ').next()?.parse::<f64>().ok()
+    };
+    fs::read_dir("/proc/self/task").unwrap().flatten().filter_map(spent_ns).sum::<f64>() / 1e9
+}
+
 /// Whether a thread is waiting for the disk just now.
 pub fn is_on_disk(process: &Process) -> bool {
     threads(process).any(|(_, stat, _)| stat[0] == "D")

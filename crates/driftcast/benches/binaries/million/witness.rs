@@ -1,17 +1,18 @@
 //! What one thread's light trucks judge their frames by. It verifies each statement and capsule once, and compares every
 //! later copy with that, byte for byte. Each symbol is checked against its signed root.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, HashMap};
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use driftcast_core::capsule::{Shape, Shard, Solver};
 use driftcast_core::parcel::Parcel;
-use driftcast_core::payload::{Branch, PayloadSpec, Tree};
+use driftcast_core::payload::{Branch, PayloadSpec, ProofError, Tree};
 use driftcast_core::statement::{Assembly, Head, Kind, Release, Statement, Trust};
 use driftcast_core::wire::{Advert, Inventory, Synopsis};
 use driftcast_core::{ClassId, Version, sha256};
 
+use super::archive::Archive;
 use super::tally::{Bundle, Tally};
 
 /// A place among the witness's releases, states, capsules or payloads.
@@ -22,7 +23,8 @@ pub type Number = u32;
 pub enum News {
     Release(Number),
     Heartbeat(Version),
-    Root,
+    /// A root, or only some pieces of a statement. Those of one that is not known yet cannot be checked.
+    Nothing,
 }
 
 /// One release for each class. Many trucks know the same, or hold the same.
@@ -42,8 +44,7 @@ struct Capsule {
 
 pub struct Witness {
     trust: Trust,
-    /// Where the issuer's payloads are.
-    folders: [PathBuf; 2],
+    archive: Arc<Archive>,
     pub tally: Arc<Tally>,
     pub releases: Vec<(Release, Bundle)>,
     pub states: Vec<State>,
@@ -64,13 +65,13 @@ impl State {
 
 impl Witness {
     /// Returns it with the state of a truck that has the parcel.
-    pub fn new(trust: &Trust, folders: [PathBuf; 2], tally: Arc<Tally>, parcel: &[u8]) -> (Self, Number) {
+    pub fn new(trust: &Trust, archive: Arc<Archive>, tally: Arc<Tally>, parcel: &Parcel) -> (Self, Number) {
         let (releases, states, payloads, by_head, by_tag, by_releases, steps, capsules) = Default::default();
         let trust = trust.clone();
         let mut witness =
-            Self { trust, folders, tally, releases, states, payloads, by_head, by_tag, by_releases, steps, capsules };
+            Self { trust, archive, tally, releases, states, payloads, by_head, by_tag, by_releases, steps, capsules };
         let mut state = witness.state_of(BTreeMap::new());
-        for statement in Parcel::from_bytes(parcel).unwrap().statements {
+        for statement in parcel.statements.iter().cloned() {
             if let Some(News::Release(release)) = witness.judge(statement) {
                 state = witness.after(state, release);
             }
@@ -101,18 +102,26 @@ impl Witness {
     /// `None` if the issuer did not sign the statement that has these pieces.
     pub fn judge_pieces(&mut self, pieces: &[&[u8]]) -> Option<News> {
         if let Some((known, news)) = self.by_head.get(pieces[0]) {
-            return known.pieces().iter().eq(pieces.iter().copied()).then_some(*news);
+            let is_genuine = known.pieces().iter().zip(pieces).all(|(own, piece)| own == piece);
+            return match pieces.len().cmp(&known.pieces().len()) {
+                Ordering::Less if is_genuine => Some(News::Nothing),
+                Ordering::Equal if is_genuine => Some(*news),
+                _ => None,
+            };
         }
         let mut assembly = [Assembly::new(&Head::parse(pieces[0]).ok()?)];
         pieces[1..].iter().try_for_each(|piece| Assembly::offer(&mut assembly, piece).map(drop))?;
         let [assembly] = assembly;
-        self.judge(assembly.finish()?)
+        assembly.finish().map_or(Some(News::Nothing), |statement| self.judge(statement))
     }
 
     /// Returns whether the shard is genuine, as far as those of its capsule have come.
     pub fn judge_shard(&mut self, shard: &Shard<'_>) -> bool {
         let capsule = self.capsules.entry(shard.shape).or_default();
         if let Some(known) = capsule.shards.get(&shard.point) {
+            if known != shard.bytes {
+                eprintln!("two capsules are of {:?}", shard.shape);
+            }
             return known == shard.bytes;
         }
         let (others, count) = (Vec::from_iter(capsule.shards.values().cloned()), shard.shape.symbols(0));
@@ -122,7 +131,7 @@ impl Witness {
         if shards.len() < count {
             return true;
         }
-        let content = Solver::new(&[], &shards).and_then(|solver| self.open(shard.shape, solver));
+        let content = self.open(&shards).inspect_err(|why| eprintln!("a capsule of {:?} {why}", shard.shape)).ok();
         self.capsules.get_mut(&shard.shape).unwrap().content = content;
         content.is_some()
     }
@@ -137,6 +146,13 @@ impl Witness {
         self.by_tag.get(&tag)?.iter().copied().find(|it| self.payloads[*it as usize].1.verify(branch).is_ok())
     }
 
+    /// Whether a branch fits none of the payloads that it may be of. One whose anchor was lost may be genuine.
+    pub fn is_forged(&mut self, tag: [u8; 2], branch: &Branch<'_>) -> bool {
+        let is_refuted =
+            |it: &Number| self.payloads[*it as usize].1.verify(branch).is_err_and(|why| why != ProofError::Unanchored);
+        self.by_tag.get(&tag).is_some_and(|numbers| numbers.iter().all(is_refuted))
+    }
+
     pub fn payload_of(&self, spec: &PayloadSpec) -> Number {
         *self.by_tag[&spec.id.tag()].iter().find(|it| self.payloads[**it as usize].0 == *spec).unwrap()
     }
@@ -147,7 +163,7 @@ impl Witness {
         }
         let news = match statement.head().kind {
             Kind::Heartbeat => News::Heartbeat(self.trust.verify_heartbeat(&statement).ok()?.counter),
-            Kind::Root => self.trust.roots().contains(&statement).then_some(News::Root)?,
+            Kind::Root => self.trust.roots().contains(&statement).then_some(News::Nothing)?,
             _ => {
                 let release = self.trust.verify_release(&statement).ok()?;
                 for spec in release.payloads() {
@@ -157,7 +173,7 @@ impl Witness {
                         self.payloads.push((*spec, Tree::new(spec)));
                     }
                 }
-                let bundle = self.tally.bundle_of(&release.sha256)?;
+                let bundle = self.tally.bundle_at(&release.class, release.version, &release.sha256)?;
                 self.releases.push((release, bundle));
                 News::Release(self.releases.len() as Number - 1)
             }
@@ -166,20 +182,20 @@ impl Witness {
         Some(news)
     }
 
-    fn open(&mut self, shape: Shape, solver: Solver) -> Option<(Number, u64)> {
+    /// Fails with what is wrong with the capsule.
+    fn open(&mut self, shards: &[Shard<'_>]) -> Result<(Number, u64), &'static str> {
+        let (shape, solver) = (shards[0].shape, Solver::new(&[], shards).ok_or("has no solution")?);
         let earlier =
             self.releases.iter().rev().map(|(release, _)| release).filter(|it| shape.may_be_of(it.class.id()));
         let unpacked = earlier.map(|it| Some(&**it)).chain([None]).map(|it| Statement::unpack(solver.statement(), it));
         let statement = unpacked.flatten().find(|statement| self.trust.verify_release(statement).is_ok());
-        let statement = statement.ok_or_else(|| eprintln!("a capsule has no signed statement")).ok()?;
-        let News::Release(number) = self.judge(statement)? else { return None };
+        let news = self.judge(statement.ok_or("has no signed statement")?);
+        let Some(News::Release(number)) = news else { return Err("is of a bundle that was not published") };
         let release = self.release(number);
-        let (spec, ending) = (release.capsule_payload()?.0, solver.with_tail(&release.tail).payload());
-        let folders = self.folders.iter().map(|folder| folder.join(hex::encode(release.class.id().0)));
-        let files = folders.flat_map(std::fs::read_dir).flatten().flatten();
-        let mut files = files.filter_map(|file| std::fs::read(file.path()).ok());
-        let is_signed = |bytes: &[u8]| bytes.ends_with(&ending) && spec.matches(&sha256(bytes));
-        files.any(|bytes| is_signed(&bytes)).then_some((number, ending.len() as u64))
+        let spec = release.capsule_payload().ok_or("is of a release that can have none")?.0;
+        let payload = self.archive.get(spec).ok_or("is of a payload that the issuer lacks")?;
+        let ending = solver.with_tail(&release.tail).payload();
+        payload.ends_with(&ending).then_some((number, ending.len() as u64)).ok_or("has wrong bytes")
     }
 
     fn state_of(&mut self, releases: BTreeMap<ClassId, Number>) -> Number {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
-use driftcast_core::ClassName;
+use driftcast_core::{ClassName, Version};
 use driftcast_issuer::IssuerError;
 use driftcast_issuer::lists::{Change, Id, List, ListRefusal, Order, Pace, Round, Seen};
 
@@ -16,7 +16,7 @@ use super::tokens::USUAL_QUOTA;
 use super::{ids, is_outage};
 use crate::issuer::departure::ONLY_HERE_STATUS;
 use crate::issuer::get::CHANGED_STATUS;
-use crate::issuer::{Place, Reach, now, print_done};
+use crate::issuer::{IssuerDir, Reach, now, print_done};
 
 /// How long a command leaves the signing to the daemon, or to another command, which may be paused.
 const SIGNER_PATIENCE: Duration = Duration::from_secs(5);
@@ -41,7 +41,7 @@ fn some_of(ids: &[&Id]) -> String {
 #[derive(Debug, Args)]
 pub struct InitArgs {
     #[command(flatten)]
-    place: Place,
+    place: IssuerDir,
 
     /// The list's name: 1 to 25 letters, digits, dots, dashes or underscores
     class: ClassName,
@@ -52,6 +52,15 @@ pub struct InitArgs {
     /// Take each line as an id, even one with quotes, commas or a `#`
     #[arg(long)]
     verbatim: bool,
+
+    /// Encrypt it, so that only devices with a key can read it. `--secret=false` says that it is public, where a machine
+    /// cannot tell
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    secret: Option<bool>,
+
+    /// Make it fit for microcontrollers, which have room for about 3,000 ids
+    #[arg(long, conflicts_with = "secret")]
+    small: bool,
 }
 
 impl InitArgs {
@@ -61,6 +70,12 @@ impl InitArgs {
         ids.sort_unstable();
         ids.dedup();
         let given = ids.len();
+        let issuer = match self.secret {
+            Some(true) => crate::issuer::secrets::begin(&issuer).map(|()| issuer.secretly())?,
+            Some(false) => issuer.publicly(),
+            None => issuer,
+        };
+        let issuer = issuer.with_consent(driftcast_issuer::Consent { small: Some(self.small), ..Default::default() });
         let (list, _) = issuer.create_list(&self.class, &user(), ids, &now)?;
         let left = list.ids().len().saturating_sub(given);
         if left > 0 {
@@ -73,7 +88,7 @@ impl InitArgs {
 #[derive(Debug, Args)]
 pub struct ResumeArgs {
     #[command(flatten)]
-    place: Place,
+    place: IssuerDir,
 
     /// The list
     class: ClassName,
@@ -134,6 +149,8 @@ struct ChangeArgs {
 struct Opened {
     list: List,
     outage: Option<String>,
+    /// That of a release which has the change, once there is one.
+    version: Option<Version>,
 }
 
 impl ChangeArgs {
@@ -161,7 +178,7 @@ impl ChangeArgs {
             true => "--without-store was given".to_owned(),
             false => match issuer.list(&self.class).and_then(|list| list.download().map(|()| list)) {
                 Err(error) if is_outage(&error) => error.to_string(),
-                list => return Ok(Opened { list: list?, outage: None }),
+                list => return Ok(Opened { list: list?, outage: None, version: None }),
             },
         };
         let list = issuer.known_list(&self.class).map_err(|error| match error {
@@ -170,7 +187,7 @@ impl ChangeArgs {
             }
             other => other.into(),
         })?;
-        Ok(Opened { list, outage: Some(outage) })
+        Ok(Opened { list, outage: Some(outage), version: None })
     }
 
     fn make(&self, mut opened: Opened, change: &Change) -> Result<ExitCode> {
@@ -188,6 +205,7 @@ impl ChangeArgs {
         let text = match (self.json, &order.removes) {
             (true, _) => serde_json::to_string(&Receipt {
                 only_here: is_only_here,
+                version: opened.version.map(|version| version.0),
                 still_listed: kept.iter().copied().cloned().collect(),
                 ..Receipt::new(&self.class, &seen, order.pace)
             })?,
@@ -219,14 +237,15 @@ impl Opened {
         let (began, is_addition) = (Instant::now(), order.removes.is_none());
         let (round, mut lead) = match order.pace {
             Pace::Routine => {
-                return self.outlook(change, "`issuer run` signs it with the next batch, or `issuer export`");
+                let usual = "`issuer run` signs it with the next batch, or `issuer export`";
+                return Ok(self.holdup(change)?.unwrap_or(usual.into()));
             }
             Pace::Urgent => (Round::Urgent, self.list.try_lead()?),
             Pace::Bulk => (Round::Routine, self.list.try_lead()?),
         };
         while lead.is_none() && began.elapsed() < SIGNER_PATIENCE {
             if self.list.has_signed(round, seen, is_addition)? {
-                return Ok(format!("signed as {}", order.pace));
+                return self.signed(round, order.pace);
             }
             thread::sleep(LOOK_PERIOD);
             lead = self.list.try_lead()?;
@@ -240,16 +259,22 @@ impl Opened {
         if self.outage.is_some() {
             self.list.sign_alone(round, &now)?;
         }
-        self.outlook(change, &format!("signed as {}", order.pace))
+        self.holdup(change)?.map_or_else(|| self.signed(round, order.pace), Ok)
     }
 
-    /// `usual`, unless a doubt holds the change back.
-    fn outlook(&self, change: &Change, usual: &str) -> Result<String> {
+    fn signed(&mut self, round: Round, pace: Pace) -> Result<String> {
+        // While the bucket is out, either part may have got an addition that is not urgent.
+        self.version = self.list.version(round)?.filter(|_| round == Round::Urgent || self.outage.is_none());
+        Ok(format!("signed as {pace}{}", self.version.map(|it| format!(", in version {it}")).unwrap_or_default()))
+    }
+
+    /// Says so if a doubt holds the change back.
+    fn holdup(&self, change: &Change) -> Result<Option<String>> {
         if self.outage.is_none() {
             super::lasting_doubt(&self.list)?;
         }
         let doubt = self.list.backlog(Round::Routine, self.outage.is_some())?.holds_back(change);
-        Ok(doubt.map_or(usual.into(), |doubt| format!("it waits, since {doubt}")))
+        Ok(doubt.map(|doubt| format!("it waits, since {doubt}")))
     }
 }
 
@@ -286,7 +311,10 @@ impl RemoveArgs {
             None => Some(opened.list.seen()),
         };
         let seen = seen.with_context(|| format!("--if-match is not a state of {class}"))?;
-        ensure!(opened.list.has_seen(&seen), "this machine lacks some changes of that state, so nothing was removed");
+        ensure!(
+            opened.list.has_seen(&seen),
+            "this machine's log does not agree with that state, so nothing was removed; read the state again"
+        );
         let ids = self.change.ids()?;
         let unlisted = Vec::from_iter(ids.iter().filter(|id| !opened.list.has(id)));
         if !unlisted.is_empty() {

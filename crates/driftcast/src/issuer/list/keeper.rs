@@ -4,15 +4,16 @@
 //! nothing waits long for a bucket that hangs. They end with the process, since all of their work is safe to cut short.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use driftcast_core::storage::{Key, Storage};
 use driftcast_issuer::lists::{Backlog, Change, Doubt, List, ListRefusal, Pace, Pacer, Quotas, Round, Seen};
-use driftcast_issuer::{Feed, IssuerError};
+use driftcast_issuer::{Feed, IssuerError, Publication};
 use driftcast_store::locked;
 use tokio::sync::oneshot;
 use tracing::{debug, info, warn};
@@ -78,6 +79,9 @@ pub(super) struct Keeper {
     uploads: Arc<Errand>,
     downloads: Arc<Errand>,
     is_bucket_out: AtomicBool,
+    /// How many rounds are being signed without the bucket, and whether it may lack the release of one.
+    rounds_alone: AtomicUsize,
+    has_signed_alone: AtomicBool,
     is_busy: AtomicBool,
     /// Whether the list has been retired.
     pub is_closed: AtomicBool,
@@ -102,6 +106,8 @@ impl Keeper {
             uploads,
             downloads,
             is_bucket_out,
+            rounds_alone: 0.into(),
+            has_signed_alone: false.into(),
             is_busy,
             is_closed,
             troubles,
@@ -114,7 +120,7 @@ impl Keeper {
         if is_shared {
             keeper.spawn("list answer", move |keeper| recorded.iter().for_each(|group| keeper.answer(group)))?;
             let [up, down] = [keeper.clone(), keeper.clone()];
-            keeper.uploads.start("list upload", BUCKET_GAP, move || up.list.upload().is_ok())?;
+            keeper.uploads.start("list upload", BUCKET_GAP, move || up.hand_over() && up.list.upload().is_ok())?;
             keeper.downloads.start("list download", BUCKET_GAP, move || down.list.download().is_ok())?;
         }
         Ok(keeper)
@@ -148,7 +154,11 @@ impl Keeper {
         outlook.doubt = outlook.doubt.or(self.is_bucket_out.load(Ordering::Relaxed).then_some(Doubt::CutOff));
         // Another machine's release is often seen before its changes, which only looks like a loss.
         let doubt = outlook.holds_back(change).filter(|doubt| *doubt != Doubt::Lost);
-        doubt.map(|doubt| format!("it waits, since {doubt}")).or(locked(&self.troubles).get(name_of(round)).cloned())
+        let is_unawaited = outlook.doubt == Some(Doubt::CutOff) && !outlook.is_awaited;
+        let unawaited =
+            "this machine is no standby, so the others confirm the list without the change until they have it";
+        let trouble = || locked(&self.troubles).get(name_of(round)).cloned().or(is_unawaited.then(|| unawaited.into()));
+        doubt.map(|doubt| format!("it waits, since {doubt}")).or_else(trouble)
     }
 
     /// Nothing is asked of a bucket that is out. [`Self::tend`] finds out when it is back.
@@ -250,15 +260,35 @@ impl Keeper {
         let made = match has_bucket.then(|| self.list.sign(round, &now)) {
             Some(Err(error)) if self.is_shared && is_outage(&error) => {
                 self.note_outage(&error);
-                self.list.sign_alone(round, &now)
+                self.sign_alone(round)
             }
             Some(made) => made,
-            None => self.list.sign_alone(round, &now),
+            None => self.sign_alone(round),
         };
         for publication in made? {
             debug!("signed version {} of {}", publication.release.version, publication.release.class);
         }
         Ok(())
+    }
+
+    fn sign_alone(&self, round: Round) -> Result<Vec<Publication>, IssuerError> {
+        self.rounds_alone.fetch_add(1, Ordering::SeqCst);
+        let made = self.list.sign_alone(round, &now);
+        self.has_signed_alone.store(true, Ordering::SeqCst);
+        self.rounds_alone.fetch_sub(1, Ordering::SeqCst);
+        made
+    }
+
+    /// Gives the bucket what was signed without it, unless it is out. A reply that says that the bucket has a change lets the
+    /// machine be lost, and the others would then take such a release for a thief's.
+    fn hand_over(&self) -> bool {
+        while self.rounds_alone.load(Ordering::SeqCst) > 0 {
+            thread::sleep(BUCKET_GAP);
+        }
+        let is_out = self.has_signed_alone.swap(false, Ordering::SeqCst)
+            && self.site.feed.issuer().finish().is_err_and(|error| is_outage(&error));
+        self.has_signed_alone.fetch_or(is_out, Ordering::SeqCst);
+        !is_out
     }
 
     fn tend(&self) {
@@ -278,6 +308,8 @@ impl Keeper {
                 let _ = self.list.prepare(self.is_bucket_out.load(Ordering::Relaxed));
                 last = Some(Instant::now());
             }
+            // The relay may not have the payloads yet, and the next turn tries again.
+            let _ = self.list.overhear(&|spec| self.site.relay.storage().read(&Key::Payload(spec.id), None).ok());
             if self.list.has_forgotten().unwrap_or(false) {
                 self.recall();
             }

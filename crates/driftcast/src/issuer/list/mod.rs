@@ -13,7 +13,8 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Subcommand;
-use driftcast_core::ClassName;
+use driftcast_core::payload::PayloadSpec;
+use driftcast_core::{Bytes, ClassName, sha256};
 use driftcast_issuer::lists::{Doubt, List, Round};
 use driftcast_issuer::{Issuer, IssuerError};
 
@@ -71,7 +72,9 @@ fn lasting_doubt(list: &List) -> Result<Option<Doubt>, IssuerError> {
 
 /// Gives a restored issuer's list the ids of the releases that its relay has fetched from the fleet.
 fn recall(issuer: &Issuer, list: &List) -> Result<usize> {
-    Ok(list.recall(&super::export::relayed(issuer, &issuer.without_store().trust()?)?, now())?)
+    let relayed = super::export::relayed(issuer, &issuer.without_store().trust()?)?.payloads;
+    let is_it = |bytes: &Bytes, spec: &PayloadSpec| bytes.len() as u64 == spec.len && spec.matches(&sha256(bytes));
+    Ok(list.recall(&|spec| relayed.iter().find(|it| is_it(&it.bytes, spec)).map(|it| it.bytes.clone()), now())?)
 }
 
 /// Signs all that waits in any list, for an issuer that may have no daemon. A failure here must not stop an export.

@@ -29,6 +29,9 @@ const LOOK_PERIOD: Duration = Duration::from_secs(1);
 #[derive(Debug, Args, PartialEq)]
 pub struct ListArgs {
     /// Take changes to lists over HTTP; on loopback unless an address is given, and then only with TLS
+    // With it, a service revokes an id in a few milliseconds, with no key and no shell on this machine. It is off because
+    // whoever has a token can then have changes signed, and so it needs a tokens file. Turn it on once programs, and not
+    // people, change a list. `journal/list-log.md` has the figures.
     #[arg(long, value_name = "[ADDRESS:]PORT", value_parser = api_address)]
     pub(super) write_api: Option<SocketAddr>,
 

@@ -10,7 +10,7 @@ use driftcast_issuer::Paths;
 use driftcast_issuer::lists::{Change, Doubt, Id, List, Logged};
 
 use crate::device::has_marker;
-use crate::issuer::{Place, Reach, date};
+use crate::issuer::{IssuerDir, Reach, date};
 
 /// Gives `print` the whole log, and fails afterwards if that may lack a change.
 fn with_list(reach: &Reach, class: &ClassName, print: impl FnOnce(&List, &mut dyn Write) -> Result<()>) -> Result<()> {
@@ -47,7 +47,7 @@ impl IssuerExportArgs {
     }
 
     pub fn run(self, issuer: PathBuf, class: &ClassName) -> Result<()> {
-        let reach = Reach { place: Place { issuer }, without_store: self.without_store };
+        let reach = Reach { place: IssuerDir { issuer }, without_store: self.without_store };
         with_list(&reach, class, |list, out| match self.state {
             true => Ok(writeln!(out, "{}", list.seen().to_tag(class))?),
             false => Ok(list.ids().iter().try_for_each(|id| writeln!(out, "{id}"))?),

@@ -127,20 +127,11 @@ mod tests {
 
     fn spent(bytes: i64) -> Saved {
         Saved {
-            probed_bytes: 0,
-            locked_deficit: 0,
-            hours: None,
-            owed_bytes: 0,
-            overrun_bytes: 0,
-            boot_id: None,
-            uptime_ms: None,
-            is_ahead: false,
             wall_ms: Some(1_800_000_000_000),
-            behind_ms: None,
             deficits: [bytes, 1, 2, 3],
             urgent_versions: u64::MAX,
-            shares: Default::default(),
             highest: vec![(Some(ClassId([255; 4])), Version(1 << 50))],
+            ..Saved::default()
         }
     }
 

@@ -37,11 +37,11 @@ mod tests {
     #[test]
     fn a_budget_that_is_too_small_is_told_a_size_that_is_not() {
         for (link, least_kb) in [
-            ("udp://[::]:0?peer=a:1", 370),
-            ("udp://[::]:0?peer=a:1&peer=b:1", 740),
-            ("udp://[::]:0?peer=a:1&nat=10m", 210),
-            ("udp://[::]:0?peer=a:1&direction=send", 210),
-            ("https://example.net/fleet?poll=60s", 500),
+            ("udp://[::]:0?peer=a:1", 350),
+            ("udp://[::]:0?peer=a:1&peer=b:1", 680),
+            ("udp://[::]:0?peer=a:1&nat=10m", 170),
+            ("udp://[::]:0?peer=a:1&direction=send", 170),
+            ("https://example.net/fleet?poll=60s", 470),
         ] {
             let warning = |kb| warning(&format!("{link}&budget={kb}kB").parse().unwrap(), 1_448);
             assert!(warning(least_kb - 1).is_some_and(|it| it.contains(&format!("budget={least_kb}kB"))), "{link}");

@@ -14,8 +14,8 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use driftcast_core::budget::{Meter, Saved, Start};
-use driftcast_core::node::{Allowance, LinkId, Node};
+use driftcast_core::budget::{Meter, Overdraft, Saved, Start};
+use driftcast_core::node::{Allowance, LinkId, LinkKind, Node};
 use driftcast_core::{Now, Uptime};
 use tracing::warn;
 
@@ -75,9 +75,11 @@ impl Budget {
         }
         let start = Start { now, boot_id, is_uplink: spec.is_uplink() };
         let mut meter = Meter::resume(bytes_per_day, frame_bytes, saved, start);
-        if spec.fetches() {
-            meter.allow_advances();
-        }
+        meter.allow(match (spec.fetches(), spec.is_uplink()) {
+            (true, true) => Overdraft::Short,
+            (true, false) => Overdraft::Mixed,
+            (false, _) => Overdraft::News,
+        });
         let ((saves, requests), is_unsaved) = (channel(), Arc::new(AtomicBool::new(false)));
         let (flag, (tried, saver)) = (is_unsaved.clone(), channel());
         let thread = thread::Builder::new().name("budget".into());
@@ -92,6 +94,14 @@ impl Budget {
         self.meter.follow(node);
         self.save_if_due();
         self.meter.allowance()
+    }
+
+    /// Allows for a core link whose frames cost up to so many bytes.
+    pub fn fit(&mut self, kind: LinkKind, frame_bytes: usize) {
+        self.meter.fit(frame_bytes);
+        if kind == LinkKind::SendOnly {
+            self.meter.allow(Overdraft::Nothing);
+        }
     }
 
     /// See [`ProbeQueue::ask`].

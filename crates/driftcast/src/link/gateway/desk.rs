@@ -103,7 +103,9 @@ impl Desk {
                     return Some(Pass::Stranger);
                 }
                 let rate_bps = if self.is_pressed { self.rate_bps.min(PRESSED_RATE_BPS) } else { self.rate_bps };
-                match door.judge(&Limits::of_rate(self.now, rate_bps), &bulletin.cookies, from.0, frame) {
+                match door.judge(&Limits::of_rate(self.now, rate_bps), &bulletin.cookies, from.0, frame, || {
+                    bulletin.heartbeat_age_us(self.now)
+                }) {
                     Verdict::Admit { round_trip_us, word, is_usual } => {
                         let has_evicted = admit(&mut shard, key, bulletin, self.now, round_trip_us, word);
                         if let Some(row) = shard.get(key).filter(|_| is_usual) {
@@ -111,7 +113,7 @@ impl Desk {
                         }
                         self.counts.evicted_peers += u64::from(has_evicted);
                     }
-                    Verdict::Challenge(challenge) => outbox.write(from, |out| challenge.write(out)),
+                    Verdict::Answer(answer) => outbox.write(from, |out| answer.write(out)),
                     Verdict::Refuse => self.counts.dropped_frames += 1,
                     Verdict::Ignore => {}
                 }
@@ -194,7 +196,9 @@ impl Desk {
         });
         (sweep.end, sweep.rows) = (end, rows);
         let mut sweeps = locked(&self.shared.sweeps);
-        sweeps.pacer.spend(now, self.outbox.wire_bytes - before_bytes, rate_bps);
+        let bytes = self.outbox.wire_bytes - before_bytes;
+        sweeps.pacer.spend(now, bytes, rate_bps);
+        sweeps.owed_bytes = sweeps.owed_bytes.saturating_sub(bytes);
         sweeps.give_back(sweep);
         true
     }

@@ -26,13 +26,13 @@ impl Key {
 
 /// Where guests reach the gateway.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Place {
+pub struct Entrance {
     reached_at: Option<IpAddr>,
     /// The interface of link-local guests, or else 0. `None` on an IPv4 socket.
     scope: Option<u32>,
 }
 
-impl Place {
+impl Entrance {
     pub fn target(&self, ip: IpAddr, port: u16) -> Target {
         let address = match self.scope {
             Some(scope) => SocketAddrV6::new(as_ipv6(ip), port, 0, scope).into(),
@@ -49,7 +49,7 @@ fn as_ipv6(ip: IpAddr) -> Ipv6Addr {
     }
 }
 
-pub struct Places([OnceLock<Place>; MAX_PLACES]);
+pub struct Places([OnceLock<Entrance>; MAX_PLACES]);
 
 impl Default for Places {
     fn default() -> Self {
@@ -61,7 +61,7 @@ impl Places {
     /// `None` if the target's place is new, and all numbers are taken.
     pub fn key(&self, (address, reached_at): Target) -> Option<Key> {
         let scope = if let SocketAddr::V6(address) = address { Some(address.scope_id()) } else { None };
-        let own = Place { reached_at, scope };
+        let own = Entrance { reached_at, scope };
         let place = self.0.iter().position(|place| *place.get_or_init(|| own) == own)?;
         Some(Key { ip: as_ipv6(address.ip()), port: address.port().to_be_bytes(), place: place as u8 })
     }
@@ -71,7 +71,7 @@ impl Places {
         self.0.iter().filter_map(move |place| self.key((address, place.get()?.reached_at)))
     }
 
-    pub fn place(&self, key: Key) -> Place {
+    pub fn place(&self, key: Key) -> Entrance {
         self.0[usize::from(key.place)].get().copied().unwrap_or_default()
     }
 

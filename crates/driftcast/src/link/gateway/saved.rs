@@ -10,7 +10,7 @@ use driftcast_core::node::Told;
 use driftcast_core::{Uptime, sha256};
 use serde::{Deserialize, Serialize};
 
-use super::places::Place;
+use super::places::Entrance;
 use super::row::{Habits, Row};
 use super::rows::Rows;
 use crate::link::capacity::MAX_ROWS;
@@ -24,7 +24,7 @@ pub const TOLD_BYTES: u64 = 12_000;
 pub const MAX_FILE_BYTES: u64 = 2 * MAX_ROWS as u64 * ROW_BYTES;
 
 type Sum = [u8; 8];
-type Saved<T> = BTreeMap<Place, Vec<(IpAddr, u16, T)>>;
+type Saved<T> = BTreeMap<Entrance, Vec<(IpAddr, u16, T)>>;
 
 #[derive(Serialize, Deserialize)]
 enum Record {

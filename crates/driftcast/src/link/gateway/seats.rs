@@ -27,11 +27,14 @@ impl Search {
 
     /// Marks the next row that has this seat as linked.
     fn find(&mut self, shared: &Shared, seat: Seat, traffic: Traffic) -> Option<(Target, Guest)> {
+        let bulletin = shared.bulletin();
         while self.shards_left > 0 {
             let mut shard = shared.rows.shard(self.shard);
-            let mut rows = shard.rows().iter_mut().enumerate().skip(self.next);
-            if let Some((place, row)) = rows.find(|(_, row)| {
-                row.seat == seat && (seat != Seat::Idle || (row.is_served_unasked() && !row.is_silent()))
+            let (rows, picks) = shard.with_picks();
+            let may_help = |row: &Row| picks.said_by(row.picks).is_none_or(|it| it.may_help(&bulletin.template));
+            if let Some((place, row)) = rows.iter_mut().enumerate().skip(self.next).find(|(_, row)| {
+                row.seat == seat
+                    && (seat != Seat::Idle || (row.is_served_unasked() && !row.is_silent() && may_help(row)))
             }) {
                 self.next = place + 1;
                 return Some((shared.rows.places.target(row.key), Guest::seat(row, traffic)));
@@ -73,7 +76,7 @@ impl Seats {
         searches.into_iter().find_map(|(search, traffic)| search.find(shared, Seat::Waiting(traffic), traffic))
     }
 
-    /// Any idle row. It then counts as linked.
+    /// Any idle row that may have what the node lacks. It then counts as linked.
     pub fn next_idle(&mut self, shared: &Shared) -> Option<(Target, Guest)> {
         self.idle.restart();
         self.idle.find(shared, Seat::Idle, Traffic::Ordinary)

@@ -71,6 +71,8 @@ pub struct Sweeps {
     firsts: [(Uptime, usize); 2],
     /// All that the desks send is counted here, and sweeps wait for it.
     pub pacer: Pacer,
+    /// What urgent sweeps send before the next symbols that a guest has drawn may pass them.
+    pub owed_bytes: usize,
     /// The serial of the newest state.
     serial: u32,
 }
@@ -79,7 +81,7 @@ impl Default for Sweeps {
     fn default() -> Self {
         let slots =
             [(); 2].map(|()| std::array::from_fn(|_| Slot { due_at: NEVER, state: State::Between, settled: 0 }));
-        Self { slots, firsts: [(NEVER, 0); 2], pacer: Pacer::default(), serial: 0 }
+        Self { slots, firsts: [(NEVER, 0); 2], pacer: Pacer::default(), owed_bytes: 0, serial: 0 }
     }
 }
 
@@ -106,6 +108,11 @@ impl Sweeps {
 
     pub fn is_urgent_due(&self, now: Uptime) -> bool {
         self.firsts[0].0 <= now
+    }
+
+    /// Whether drawn symbols must wait for an urgent sweep.
+    pub fn has_precedence(&self, now: Uptime) -> bool {
+        self.owed_bytes > 0 && self.is_urgent_due(now)
     }
 
     /// Takes out the most pressing sweep that is due, which must be given back.

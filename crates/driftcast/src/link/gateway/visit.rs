@@ -276,7 +276,8 @@ impl Visit<'_> {
         let (bulletin, state, digest) = (self.bulletin, &report.state, Terms::digest_of(report.digest));
         self.row.habits.holds_back = state.synopsis.holds_back;
         self.place(digest);
-        let is_curious = bulletin.template.is_curious && self.shared.links.load(Ordering::Relaxed) < CURIOUS_LINKS;
+        let is_curious =
+            self.picks().may_help(&bulletin.template) && self.shared.links.load(Ordering::Relaxed) < CURIOUS_LINKS;
         // A guest that reports as soon as a push has come still lacks its urgent version, and reports again once it has it.
         let is_activating = !report.is_level && report.knows_all && self.is_excused_by_push();
         if (report.is_level || is_activating) && !is_curious {

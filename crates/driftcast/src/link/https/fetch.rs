@@ -417,7 +417,7 @@ impl Progress {
         };
         let order = node.next_order(now, &mirror);
         let is_holding_long = order.is_none() && allowance.ordinary_bytes > 0 && allowance.long_bytes == 0;
-        let refilled = MirrorState { allowance: Allowance { long_bytes: 1, ..allowance }, ..mirror };
+        let refilled = MirrorState { allowance: Allowance { long_bytes: 1, kept_bytes: 0, ..allowance }, ..mirror };
         let awaits_refill = is_holding_long && node.next_order(now, &refilled).is_some();
         let left_out = MirrorState { failures: &|id, _| (!given.contains(&id)).then_some(0), ..mirror };
         let [lacks_urgent, lacks_routine] = node.lacked_bytes(allowance).map(|bytes| bytes > 0);

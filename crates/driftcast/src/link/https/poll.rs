@@ -133,12 +133,15 @@ impl Poller<'_> {
         // Only the head tells of a revocation, so a poll that gave its turn to heartbeats does not wait for another.
         let overdue_at = Instant::now() + if self.heartbeat_turns > 0 { Duration::ZERO } else { OVERDUE };
         let is_paid = move |wiring: &mut Wiring| may_poll(wiring, Instant::now() >= overdue_at, !may_wait);
-        let asked_at = Instant::now();
-        while !session.ask(is_paid).await {
+        // A spent budget also pays for finding a stale server, as long as that leaves enough for polls.
+        let (has_choice, asked_at) = (session.client.has_choice(), Instant::now());
+        let can_spare = move |wiring: &mut Wiring| has_choice && wiring.meter().is_none_or(Meter::can_spare_probes);
+        let may_check = may_wait && self.tag.is_some();
+        let is_check_due = || may_check && self.heartbeats_at.is_none_or(|at| at.elapsed() >= SPOT_CHECK);
+        while !(session.ask(is_paid).await || (is_check_due() && session.ask(can_spare).await)) {
             sleep(CACHED).await;
         }
-        // A spent budget's upkeep also pays for finding a stale server, if it is quick enough to pay for polls besides.
-        let can_check = session.client.has_choice() && asked_at.elapsed() < SPOT_CHECK;
+        let can_check = (has_choice && asked_at.elapsed() < SPOT_CHECK / 2) || session.ask(can_spare).await;
         let awaits = session.ask(|wiring| is_heartbeat_awaited(wiring)).await;
         let confirm =
             if awaits || self.have_heartbeats_failed { source.hurried_confirm() } else { source.usual_confirm() };
@@ -328,7 +331,9 @@ fn may_poll(wiring: &Wiring, is_overdue: bool, has_failed: bool) -> bool {
     wiring.meter().is_none_or(|meter| {
         let left = meter.allowance();
         let can_spare = left.probe_us_per_byte.is_some() || (has_failed && meter.is_mostly_unspent());
-        meter.longest_answer_bytes() > 0 && (left.upkeep_bytes != Some(0) || (is_overdue && can_spare))
+        // Failures can go on for hours, and would take the room that the overdue polls need.
+        let is_paid = left.upkeep_bytes != Some(0) && !(has_failed && meter.is_ahead_of_pace());
+        meter.longest_answer_bytes() > 0 && (is_paid || (is_overdue && can_spare))
     })
 }
 

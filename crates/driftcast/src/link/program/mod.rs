@@ -19,7 +19,7 @@ use driftcast_core::Uptime;
 use driftcast_core::node::{self, LinkConfig, LinkId, LinkKind, Traffic};
 use rustix::event::Timespec;
 use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{Resource, getrlimit};
 use socket2::{Domain, SockAddr, Socket, Type};
 
 use self::credit::Credit;
@@ -75,10 +75,8 @@ impl Connection {
 
 impl Programs {
     pub fn new(path: &Path) -> Result<Self> {
-        let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
-        let raised = current.map(|files| files.saturating_add(MAX_CONNECTIONS as u64).min(maximum.unwrap_or(u64::MAX)));
-        // If it stays as it is, the link takes fewer connections.
-        let _ = setrlimit(Resource::Nofile, Rlimit { current: raised, maximum });
+        // If the limit stays as it is, the link takes fewer connections.
+        crate::host::sys::allow_more_files(MAX_CONNECTIONS as u64);
         let epoll = epoll::create(CreateFlags::CLOEXEC)?;
         let listener = at_start(listen(path, &epoll))?;
         let (connections, by_link) = Default::default();

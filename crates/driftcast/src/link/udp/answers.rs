@@ -4,26 +4,22 @@
 
 use driftcast_core::Uptime;
 
+use super::handshake::{Handshake, Phase};
+
 /// The pause between probes is half of the silence so far, within these bounds.
 pub const PROBE_GAP_US: (u64, u64) = (1_000_000, 50_000_000);
 /// A peer is doubted after two timeouts, but no sooner than a cellular modem takes to wake its radio.
 const DOUBT_US: u64 = 2_000_000;
 /// A peer that is doubted for this long is silent, and is sent only probes and urgent frames.
 pub const SILENT_US: u64 = 10_000_000;
-const LONGEST_ROUND_TRIP_US: u64 = 90_000_000;
 /// News of the network starts the pauses afresh at most this often, since some hosts have such news all day.
 const RESTART_GAP_US: u64 = 60_000_000;
-/// The first pause between echoes, which doubles while they draw only more challenges.
-const ECHO_GAP_US: u64 = 100_000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Answers {
     /// The first poll since the peer last answered.
     awaited_since: Option<Uptime>,
-    /// When the first challenge since then came, and the longest that its round trip can have been.
-    challenge: Option<(Uptime, u64)>,
-    echo_gap_us: u64,
-    next_echo: Uptime,
+    pub handshake: Handshake,
     polled_at: Uptime,
     /// The pauses count the silence from here, if it began earlier.
     restarted_at: Option<Uptime>,
@@ -37,9 +33,7 @@ impl Answers {
     pub fn new(awaited_since: Option<Uptime>) -> Self {
         Self {
             awaited_since,
-            challenge: None,
-            echo_gap_us: ECHO_GAP_US,
-            next_echo: Uptime(0),
+            handshake: Handshake::NEW,
             polled_at: Uptime(0),
             restarted_at: None,
             is_hurried: false,
@@ -51,46 +45,28 @@ impl Answers {
         self.awaited_since
     }
 
-    pub fn is_only_challenged(&self) -> bool {
-        self.challenge.is_some()
-    }
-
     pub fn note_poll(&mut self, now: Uptime) {
         self.awaited_since.get_or_insert(now);
         (self.polled_at, self.is_hurried, self.jitter) = (now, false, fastrand::f64());
     }
 
-    /// Notes a poll that a timer called for. The challenge that it draws is echoed, however many have been before.
-    pub fn note_probe(&mut self, now: Uptime) {
-        self.next_echo = self.next_echo.min(now);
-    }
-
     pub fn note_answer(&mut self) {
-        (self.awaited_since, self.challenge, self.echo_gap_us) = (None, None, ECHO_GAP_US);
+        (self.awaited_since, self.handshake.phase) = (None, Phase::LetIn);
     }
 
     /// Whether the peer has only just let this end in and still answers, so that a challenge is probably forged.
     pub fn has_just_let_in(&self, now: Uptime, timeout_us: u64) -> bool {
-        self.challenge.is_none() && now < self.next_echo + SILENT_US && !self.is_doubted(now, timeout_us)
+        !self.handshake.is_echoing() && now < self.handshake.next_echo + SILENT_US && !self.is_doubted(now, timeout_us)
     }
 
     /// Returns whether to echo the challenge.
     pub fn note_challenge(&mut self, now: Uptime) -> bool {
-        if now < self.next_echo {
-            return false;
+        let is_first = !self.handshake.is_echoing();
+        let is_echoed = self.handshake.take_challenge(now, self.awaited_since.map_or(0, |since| now.since(since)));
+        if is_first && is_echoed {
+            self.restarted_at = Some(now);
         }
-        if self.challenge.is_none() {
-            let waited_us = self.awaited_since.map_or(0, |since| now.since(since));
-            (self.challenge, self.restarted_at) = (Some((now, waited_us.min(LONGEST_ROUND_TRIP_US))), Some(now));
-        }
-        self.next_echo = now + self.echo_gap_us;
-        self.echo_gap_us = (2 * self.echo_gap_us).min(LONGEST_ROUND_TRIP_US);
-        true
-    }
-
-    /// Any poll since the last answer may have drawn the challenge, so this is the longest that it can have taken.
-    pub fn challenge_round_trip_us(&self) -> Option<u64> {
-        self.challenge.map(|(_, round_trip_us)| round_trip_us).filter(|round_trip_us| *round_trip_us > 0)
+        is_echoed
     }
 
     /// The network may be back, so the next probe need not wait.
@@ -109,8 +85,11 @@ impl Answers {
 
     /// Whether an answer is so late that another address is worth trying. `timeout_us` is the flow's.
     pub fn is_doubted(&self, now: Uptime, timeout_us: u64) -> bool {
-        let is_late = |(since, usual_us): (Uptime, u64)| now.since(since) >= DOUBT_US.max(2 * usual_us);
-        self.awaited_since.is_some_and(|since| is_late((since, timeout_us))) && self.challenge.is_none_or(is_late)
+        let is_late = |since: Uptime, usual_us: u64| now.since(since) >= DOUBT_US.max(2 * usual_us);
+        match self.handshake.phase {
+            Phase::Echoing { since, round_trip_us, .. } if !is_late(since, round_trip_us) => false,
+            _ => self.awaited_since.is_some_and(|since| is_late(since, timeout_us)),
+        }
     }
 
     pub fn is_silent(&self, now: Uptime, timeout_us: u64) -> bool {

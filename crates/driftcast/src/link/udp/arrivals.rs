@@ -137,7 +137,7 @@ impl Udp {
     /// Challenges a stranger, or gives a link to one that has echoed its cookie. A peer that has lost its word is a stranger
     /// until then, and keeps its link.
     fn admit(&mut self, wiring: &mut Wiring, port: &mut Port, from @ (address, reached_at): Target, frame: &[u8]) {
-        match self.door.judge(&Limits::of(wiring), &self.cookies, address, frame) {
+        match self.door.judge(&Limits::of(wiring), &self.cookies, address, frame, || wiring.heartbeat_age_us()) {
             Verdict::Admit { round_trip_us, word, .. } => {
                 if let Some(id) = self.table.at_address(address, reached_at) {
                     self.table.update(wiring, id, |peer, _| peer.seal.hear_echo(word));
@@ -151,7 +151,7 @@ impl Udp {
                     wiring.count_send_error(&error);
                 }
             }
-            Verdict::Challenge(challenge) => _ = port.send(wiring, from, &challenge.to_frame(), Traffic::Ordinary),
+            Verdict::Answer(answer) => _ = port.send(wiring, from, &answer.to_frame(), Traffic::Ordinary),
             Verdict::Refuse => wiring.counts().dropped_frames += 1,
             Verdict::Ignore => {}
         }

@@ -68,7 +68,7 @@ struct Truck {
 }
 
 impl Truck {
-    /// It has nothing for probes, and is in debt for hours. Each name has a gateway for each of its entries.
+    /// Ordinary and urgent data have spent all that they may, and it is in debt for hours. Each name has a gateway for each of its entries.
     fn spent(names: &[&[Option<u32>]], seed: u64) -> Self {
         fastrand::seed(seed);
         let (data, now) = (tempfile::tempdir().unwrap(), Now::default());
@@ -86,7 +86,7 @@ impl Truck {
         let mut accounts = Accounts::new(spec.clone(), data.path(), std::time::Duration::MAX, now).unwrap();
         let mut wiring = accounts.wiring(&mut node, now);
         while wiring.charge(100, Traffic::Ordinary) {}
-        assert!(wiring.charge(40_000, Traffic::Urgent));
+        assert!(wiring.charge(33_000, Traffic::Urgent));
         wiring.bill_received(250_000, Traffic::Ordinary);
         let resolved = crate::link::Resolved { spec, bind };
         let link = Link { resolved, transport: Box::new(udp), accounts, burst: Default::default(), is_behind: false };
@@ -143,9 +143,11 @@ fn a_spent_truck_reaches_the_second_address_of_its_second_name() {
 }
 
 #[test]
-fn the_reserve_pays_for_the_echo_of_a_challenge_that_an_urgent_frame_has_drawn() {
-    let mut truck = Truck::spent(&[&[Some(1)]], 0);
+fn a_truck_that_has_spent_its_probes_echoes_the_challenge_that_an_urgent_frame_has_drawn() {
+    let mut truck = Truck::spent(&[&[Some(u32::MAX)]], 0);
+    assert!(truck.link.accounts.wiring(&mut truck.node, truck.now).charge(15_000, Traffic::Probe));
     assert_eq!(truck.run(20), None);
+    truck.gateways[0].echoes_to_lose = Some(0);
     let Truck { link: Link { transport, accounts, .. }, node, now, .. } = &mut truck;
     transport.send(&mut accounts.wiring(node, *now), LinkId(1), &[0; 30], Traffic::Urgent);
     assert_eq!(truck.run(1), Some(0));

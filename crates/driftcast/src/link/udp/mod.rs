@@ -9,6 +9,7 @@ mod flow;
 mod flow_tests;
 mod frame_size;
 mod guests;
+mod handshake;
 mod keepalive;
 mod lookups;
 mod named;
@@ -205,7 +206,7 @@ impl Udp {
         self.share_addresses(wiring, port.socket.local);
         self.plan_spot_checks(wiring);
         let is_any_lost = self.named.iter().any(|named| named.is_lost(now, &self.table));
-        self.spare.take_if(|_| !is_any_lost);
+        self.spare.take_if(|spare| !is_any_lost && (spare.inquiry.is_none() || now.since(spare.opened_at) >= SPARE_US));
         let (mut problems, may_move_port) = (Vec::new(), self.has_any_port() && now >= self.may_move_at);
         for place in 0..self.named.len() {
             let (named, table) = (&mut self.named[place], &mut self.table);
@@ -213,12 +214,20 @@ impl Udp {
             let is_lost = if named.addresses.is_some() { named.is_lost(now, table) } else { is_any_lost };
             named.look_up(wiring, &self.waker, is_lost, may_be_back);
             problems.extend(named.connect(wiring, table, port).err());
-            named.seek_better(wiring, table, port);
+            let inquired = named.seek_better(wiring, table, port, may_move_port);
             for id in Vec::from_iter(named.in_use().filter_map(|address| Some(table.configured(address)?.0))) {
-                table.update(wiring, id, |peer, wiring| peer.keepalive.notice_news(wiring));
+                table.update(wiring, id, |peer, wiring| {
+                    peer.keepalive.notice_news(wiring);
+                    // The node may have got what it awaited, and the next reply may be minutes away.
+                    if !wiring.node().awaits_offer() {
+                        peer.quieten(wiring);
+                    }
+                });
             }
             if let Some(knock) = named.knock(wiring, table, may_move_port) {
                 self.knock(wiring, port, place, knock);
+            } else if let Some(address) = inquired {
+                self.inquire(wiring, port, place, address);
             }
         }
         outcome_of(problems)
@@ -272,29 +281,53 @@ impl Udp {
         from.map(|from| from.send(wiring, (to, None), &poll, Traffic::Sequel));
     }
 
+    /// Asks from a new port how fresh the gateway is that a load balancer would give that. The gateway keeps nothing of
+    /// it, so a whole fleet can ask while the issuer is down.
+    fn inquire(&mut self, wiring: &mut Wiring, port: &Port, place: usize, to: SocketAddr) {
+        self.spare = Spare::open(&self.bind, port, wiring.now.uptime).ok();
+        if let Some(spare) = &mut self.spare {
+            let (id, _) = *spare.inquiry.insert((fastrand::u32(..), place));
+            let _ = spare.port.send(wiring, (to, None), &Control::Inquiry { id }.to_frame(), Traffic::Probe);
+        }
+    }
+
     /// The place of the name that has this address, if it is looking for one that answers.
     fn seeker_of(&self, now: Uptime, address: SocketAddr) -> Option<usize> {
         self.owners.get(&address).copied().filter(|&place| self.named[place].is_lost(now, &self.table))
     }
 
-    /// Gives up the port for the spare one, if a peer that is silent there has answered that.
+    /// Gives up the port for the spare one, if that is answered by a peer that is silent here, or by a better one.
     fn receive_spare(&mut self, wiring: &mut Wiring, port: &mut Port, inbox: &mut Inbox) {
         let Some(mut spare) = self.spare.take() else { return };
-        let now = wiring.now.uptime;
-        let is_challenge = |frame| matches!(Control::parse(frame), Some(Control::Challenge(_)));
-        let mut challenges = spare.port.socket.receive(inbox).filter(|(_, frame)| is_challenge(frame));
-        match challenges.find_map(|(meta, frame)| Some((self.seeker_of(now, meta.addr)?, meta, frame))) {
-            Some((place, meta, frame)) => {
-                std::mem::swap(port, &mut spare.port);
-                self.may_move_at = now + MOVE_GAP_US;
-                let in_use = self.named[place].peer(&self.table).map(|peer| peer.address);
-                self.table.retain(wiring, |peer| Some(peer.address) == in_use);
-                self.named[place].move_to(wiring, &mut self.table, port, meta.addr);
-                wiring.count_received(frame.len() + datagram::overhead_bytes(meta.addr));
-                self.take(wiring, port, (meta.addr, meta.dst_ip), frame);
+        let (now, heard) = (wiring.now.uptime, Vec::from_iter(spare.port.socket.receive(inbox)));
+        for (meta, frame) in heard {
+            let Some(&place) = self.owners.get(&meta.addr) else { continue };
+            let wire_bytes = frame.len() + datagram::overhead_bytes(meta.addr);
+            wiring.count_received(wire_bytes);
+            let named = &mut self.named[place];
+            match Control::parse(frame) {
+                Some(Control::Challenge(_)) if spare.is_better || named.is_lost(now, &self.table) => {
+                    std::mem::swap(port, &mut spare.port);
+                    self.may_move_at = now + MOVE_GAP_US;
+                    let in_use = named.peer(&self.table).map(|peer| peer.address);
+                    self.table.retain(wiring, |peer| Some(peer.address) == in_use);
+                    named.move_to(wiring, &mut self.table, port, meta.addr);
+                    return self.take(wiring, port, (meta.addr, meta.dst_ip), frame);
+                }
+                Some(Control::Reply { id, heartbeat_age_us, .. })
+                    if spare.inquiry == Some((id, place))
+                        && !spare.is_better
+                        && named.would_leave_for(wiring, &self.table, heartbeat_age_us) =>
+                {
+                    spare.is_better = true;
+                    let poll = Control::Poll { id: 0, padded_to: 0 }.to_frame();
+                    let _ = spare.port.send(wiring, (meta.addr, None), &poll, Traffic::Sequel);
+                }
+                _ => {}
             }
-            None => self.spare = Some(spare),
+            wiring.bill_received(wire_bytes, Traffic::Ordinary);
         }
+        self.spare = Some(spare);
     }
 }
 

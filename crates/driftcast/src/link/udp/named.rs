@@ -3,7 +3,7 @@
 //! One address is used at a time, since two would bring the same bytes. While it is doubted, the others are knocked at,
 //! and the first that answers takes over. While it answers and does not deliver, the others are tried beside it. One
 //! takes over only if it does better: when the issuer signs no heartbeats, all are equally stale, and a revocation must
-//! still pass.
+//! still pass. An address may be a load balancer's, so it is also tried from other ports.
 
 use std::io;
 use std::net::SocketAddr;
@@ -30,6 +30,9 @@ const LATELY_US: u64 = control::USUAL_PAUSE_US + 15_000_000;
 const STALE_US: u64 = 160_000_000;
 /// One gateway is fresher than another if it is ahead by a whole heartbeat.
 const FRESHER_US: u64 = 64_000_000;
+
+/// A load balancer may give the same gateway again, so each round asks from this many new ports.
+const INQUIRIES: usize = 3;
 
 pub struct Named {
     pub name: Name,
@@ -90,7 +93,7 @@ impl Named {
         let (text, now) = (&self.name.text, wiring.now.uptime);
         if let Some(peer) = self.peer(table) {
             let has_waited = peer.answers.awaited_since().is_some_and(|since| now.since(since) > PROBLEM_US);
-            let what = match peer.answers.is_only_challenged() {
+            let what = match peer.answers.handshake.is_echoing() {
                 true => {
                     "does not answer, except with challenges: it may see each frame come from another port, or run a Driftcast before 0.2.0"
                 }
@@ -174,10 +177,17 @@ impl Named {
         }
     }
 
-    /// Starts and ends the trials of other addresses, while the one in use does not deliver.
-    pub fn seek_better(&mut self, wiring: &mut Wiring, table: &mut Table, port: &Port) {
+    /// Starts and ends the trials of other addresses, while the one in use does not deliver. Returns that one if it is to
+    /// be asked from a new port.
+    pub fn seek_better(
+        &mut self,
+        wiring: &mut Wiring,
+        table: &mut Table,
+        port: &Port,
+        may_move_port: bool,
+    ) -> Option<SocketAddr> {
         if wiring.spec().direction != Direction::Both {
-            return;
+            return None;
         }
         let (now, allowance) = (wiring.now.uptime, wiring.allowance());
         self.end_trials(wiring, table, |trial| now >= trial.ends_at);
@@ -191,12 +201,30 @@ impl Named {
             lacked: [releases, urgent_bytes, routine_bytes],
             rate_bps: Some(wiring.spec().rate_bps),
         };
-        if let Some(address) = self.search.next(now, signs, &self.round(), wiring.spec().budget_bytes_per_day)
-            && table.add(wiring, port, Role::Configured, address, Past::default()).is_ok()
+        let mut round = self.round();
+        // A name whose addresses are its gateways' own has several of one IP version.
+        let is_v4 = |address: &SocketAddr| address.ip().to_canonical().is_ipv4();
+        let lone = self.current.filter(|it| may_move_port && round.iter().all(|other| is_v4(other) != is_v4(it)));
+        round.extend(lone.iter().flat_map(|address| [*address; INQUIRIES]));
+        let address = self.search.next(now, signs, &round, wiring.spec().budget_bytes_per_day)?;
+        if Some(address) != self.current && table.add(wiring, port, Role::Configured, address, Past::default()).is_ok()
         {
             self.trials.retain(|trial| trial.address != address);
             self.trials.push(Trial::new(address, now, seeks_heartbeat));
         }
+        lone.filter(|lone| *lone == address)
+    }
+
+    /// Whether to leave the gateway in use for one that has said no more than the age of its heartbeat.
+    pub fn would_leave_for(&self, wiring: &Wiring, table: &Table, age_us: u64) -> bool {
+        let (now, Some(peer)) = (wiring.now.uptime, self.peer(table)) else { return false };
+        // A fast clock makes each heartbeat look old, so this goes by when the last one came.
+        let waited_us = now.since(peer.keepalive.confirmed_at.unwrap_or(peer.opened_at));
+        let owed_us = (owes_heartbeat(wiring) && waited_us >= owed_after_us(wiring)).then_some(waited_us);
+        // The one in use may have caught up since it last said its age, and may be the very one that has answered.
+        let admitted_us = admitted_age_us(peer).map(|us| us.min(wiring.heartbeat_age_us()));
+        let stale_us = admitted_us.or(owed_us.map(|us| us.min(control::OLDEST_HEARTBEAT_US)));
+        stale_us.is_some_and(|stale_us| age_us + FRESHER_US <= stale_us) || self.search.is_withheld(now)
     }
 
     /// Takes note of a frame `from` one of the addresses, before which the node stood at `old`. Moves to an address on
@@ -249,7 +277,11 @@ fn admitted_age_us(peer: &Peer) -> Option<u64> {
 
 /// Whether the node's heartbeat has grown old, although the budget would have paid for a newer one.
 fn owes_heartbeat(wiring: &Wiring) -> bool {
-    wiring.heartbeat_age_us() >= wiring.confirm_age_us().unwrap_or(0) + STALE_US && !wiring.is_holding_back()
+    wiring.heartbeat_age_us() >= owed_after_us(wiring) && !wiring.is_holding_back()
+}
+
+fn owed_after_us(wiring: &Wiring) -> u64 {
+    wiring.confirm_age_us().unwrap_or(0) + STALE_US
 }
 
 fn leave(wiring: &mut Wiring, table: &mut Table, address: SocketAddr) -> Option<Peer> {

@@ -20,6 +20,8 @@ const WAIT_US: (u64, u64) = (5_000_000, 20_000_000);
 const STEP_US: u64 = 3_000_000;
 /// The pause between rounds is half of the search so far, and at least this.
 const LEAST_GAP_US: u64 = 60_000_000;
+/// A revocation of which nothing has come for this long is worth a move to any other gateway. A crowded one takes less.
+const WITHHELD_US: u64 = 240_000_000;
 /// About what a trial costs.
 const TRIAL_BYTES: usize = 700;
 
@@ -59,6 +61,8 @@ pub struct Search {
 struct Lack {
     since: Uptime,
     left: u64,
+    /// When some of it last came.
+    fed_at: Option<Uptime>,
     /// How much has come `since` then.
     got: u64,
     /// The same, with what has rightly gone ahead of it.
@@ -69,7 +73,7 @@ struct Lack {
 
 impl Lack {
     fn new(since: Uptime, left: u64) -> Self {
-        Self { since, left, got: 0, carried: 0, is_overdue: false, was_overdue: false }
+        Self { since, left, fed_at: None, got: 0, carried: 0, is_overdue: false, was_overdue: false }
     }
 
     /// Gives it its time afresh whenever the link has been two thirds full for a minute. Headers take much of the rest.
@@ -88,6 +92,7 @@ impl Lack {
         if self.is_overdue && left > self.left {
             *self = Self { was_overdue: true, ..Self::new(now, self.left) };
         }
+        self.fed_at = if left < self.left { Some(now) } else { self.fed_at };
         self.got += std::mem::replace(&mut self.left, left).saturating_sub(left);
         let (waited_us, share) = (now.since(self.since), self.got as f64 / (self.got + left) as f64);
         let is_late = waited_us >= PATIENCE_US.0.max((share * PATIENCE_US.1 as f64) as u64);
@@ -99,6 +104,11 @@ impl Lack {
 impl Search {
     pub fn is_on(&self) -> bool {
         self.since.is_some()
+    }
+
+    /// Whether a release or a revocation's bytes have long been lacked in vain.
+    pub fn is_withheld(&self, now: Uptime) -> bool {
+        self.lacks[..2].iter().flatten().any(|lack| now.since(lack.fed_at.unwrap_or(lack.since)) >= WITHHELD_US)
     }
 
     /// The name has gained an address.

@@ -10,7 +10,7 @@ use driftcast_core::mirror::{BlockFile, BlockReader, HEARTBEATS, MAX_FILE_BYTES,
 use driftcast_core::payload::{MAX_LINEAR_BYTES, Tree};
 use driftcast_core::statement::{Release, Statement};
 use driftcast_core::{Bytes, Version};
-use driftcast_issuer::store::Stamp;
+use driftcast_store::disk::Stamp;
 use tracing::warn;
 
 use super::site::{Block, Listing, Site, path_of};

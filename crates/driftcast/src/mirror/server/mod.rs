@@ -14,11 +14,11 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use driftcast_core::Bytes;
 use driftcast_core::mirror::Head;
-use driftcast_issuer::store::Stamp;
+use driftcast_store::disk::Stamp;
 use driftcast_store::locked;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{Resource, getrlimit};
 use socket2::{Domain, Socket, Type};
 use tokio::net::TcpStream;
 use tokio::runtime::Runtime;
@@ -26,7 +26,7 @@ use tokio::sync::watch;
 use tokio_io_timeout::TimeoutStream;
 
 use self::blocks::Minted;
-use self::places::{Place, Places};
+use self::places::{ConnectionSlot, Places};
 use super::site::{Block, Site};
 use crate::link::TransportReport;
 
@@ -78,10 +78,8 @@ pub fn listen(address: SocketAddr) -> Result<TcpListener> {
 
 pub fn start(listener: TcpListener, memory_bytes: u64) -> Result<Served> {
     let most_connections = (memory_bytes / 2 / MEMORY_PER_CONNECTION_BYTES).min(MAX_CONNECTIONS);
-    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
-    let raised = current.map(|files| files.saturating_add(most_connections).min(maximum.unwrap_or(u64::MAX)));
-    // If it stays as it is, the server takes fewer connections.
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: raised, maximum });
+    // If the limit stays as it is, the server takes fewer connections.
+    crate::host::sys::allow_more_files(most_connections);
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let most_connections = most_connections.min(files - SPARE_FILES.min(files / 2)) as usize;
 
@@ -115,7 +113,7 @@ async fn accept(listener: tokio::net::TcpListener, shelf: Arc<Shelf>, places: Ar
     }
 }
 
-async fn converse(stream: TcpStream, shelf: Arc<Shelf>, place: &Place) -> Result<()> {
+async fn converse(stream: TcpStream, shelf: Arc<Shelf>, place: &ConnectionSlot) -> Result<()> {
     socket2::SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES)?;
     stream.set_nodelay(true)?;
     let mut stream = TimeoutStream::new(stream);

@@ -35,7 +35,7 @@ struct Table {
 }
 
 /// One connection's place, which is free again once this is dropped.
-pub struct Place {
+pub struct ConnectionSlot {
     places: Arc<Places>,
     host: IpAddr,
     ticket: Mutex<Ticket>,
@@ -52,7 +52,7 @@ impl Places {
 
     /// A place, and what ends when it has gone to another. If none is free, the host that has most gives up its oldest
     /// request: at once to a host that has fewer even then, and otherwise once that request has had its turn.
-    pub fn admit(self: &Arc<Self>, address: IpAddr, now: Instant) -> Option<(Place, oneshot::Receiver<()>)> {
+    pub fn admit(self: &Arc<Self>, address: IpAddr, now: Instant) -> Option<(ConnectionSlot, oneshot::Receiver<()>)> {
         let (host, mut table) = (host_of(address), locked(&self.table));
         if table.taken >= self.most {
             let (Reverse(count), oldest, rival) = *table.ranks.first()?;
@@ -64,11 +64,11 @@ impl Places {
         table.admitted += 1;
         let (ticket, (keep, lost)) = ((now, table.admitted), oneshot::channel());
         table.change(host, |connections| drop(connections.insert(ticket, keep)));
-        Some((Place { places: self.clone(), host, ticket: ticket.into() }, lost))
+        Some((ConnectionSlot { places: self.clone(), host, ticket: ticket.into() }, lost))
     }
 }
 
-impl Place {
+impl ConnectionSlot {
     pub fn begin_request(&self, now: Instant) {
         let ticket = &mut *locked(&self.ticket);
         let old = std::mem::replace(ticket, (now, ticket.1));
@@ -79,7 +79,7 @@ impl Place {
     }
 }
 
-impl Drop for Place {
+impl Drop for ConnectionSlot {
     fn drop(&mut self) {
         let ticket = *locked(&self.ticket);
         locked(&self.places.table).change(self.host, |connections| drop(connections.remove(&ticket)));
@@ -116,7 +116,7 @@ fn host_of(address: IpAddr) -> IpAddr {
 mod tests {
     use super::*;
 
-    type Admitted = (Place, oneshot::Receiver<()>);
+    type Admitted = (ConnectionSlot, oneshot::Receiver<()>);
 
     fn admit(places: &Arc<Places>, address: &str, now: Instant) -> Option<Admitted> {
         places.admit(address.parse().unwrap(), now)

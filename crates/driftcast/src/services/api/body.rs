@@ -7,7 +7,7 @@ use std::task::{Context, Poll, ready};
 use anyhow::Result;
 use hyper::body::{Bytes, Frame, SizeHint};
 
-use super::places::Place;
+use super::places::DownloadSlot;
 use super::workers::Workers;
 
 pub const PIECE_BYTES: u64 = 32_768;
@@ -25,7 +25,7 @@ pub struct Source {
     pub reader: Box<dyn Read + Send>,
     pub workers: Workers,
     /// The share of the memory that the reader takes.
-    pub place: Place,
+    pub place: DownloadSlot,
 }
 
 impl Source {

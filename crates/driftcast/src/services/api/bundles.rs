@@ -6,9 +6,11 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use driftcast_archive::opa::GZIP_START;
 use driftcast_core::ClassName;
-use driftcast_issuer::guard::opa::GZIP_START;
+use driftcast_core::secret::Cipher;
+use driftcast_store::{Paths, RealDisk, saved_secrets};
 use flate2::{Compression, bufread::GzEncoder};
 use headers::{ETag, HeaderMapExt, IfNoneMatch};
 use hyper::{HeaderMap, StatusCode};
@@ -18,6 +20,7 @@ use super::body::{PIECE_BYTES, Source};
 use super::checked::Checked;
 use super::opa::{Opa, Request, wanted_tag};
 use super::places::Places;
+use super::token::{self, Credential};
 use super::workers::Workers;
 use super::{Body, Client, Reply, text};
 use crate::services::{Active, Device};
@@ -62,17 +65,22 @@ impl Bundles {
         let is_served = |active: &Active| active.sha256.is_some() || opa.is_some();
         let (mut changes, mut unheard) = (self.device.active.clone(), opa);
         let current = changes.borrow().get(&class).cloned();
+        let credential = Credential::of(headers, &self.device.data);
         // Any other client that names a bundle learns of its removal by a 404.
         let was_gone = names_any && current.as_ref().is_some_and(|current| !is_served(current));
         let is_news = |active: &Active| if is_served(active) { !request.has(active) } else { names_any && !was_gone };
         let deadline = Instant::now() + if was_gone { wait.min(GONE_WAIT) } else { wait };
-        match (current, opa) {
+        // An OPA that is refused goes on enforcing what it has, so its request is heard first.
+        match (&current, opa) {
             (Some(current), Some(opa)) => {
                 unheard = None;
-                opa.hear(&class, &request, &current).await;
+                opa.hear(&class, &request, current).await;
             }
             (None, Some(opa)) => opa.hear_early(&class, Box::new(holds.clone())),
             (_, None) => {}
+        }
+        if let Some(refusal) = self.refusal(current.as_ref(), &credential).await? {
+            return Ok(refusal);
         }
         loop {
             // OPA asks again the moment it has a 304, so a reply without news waits out the whole time.
@@ -90,6 +98,9 @@ impl Bundles {
             if let Some(opa) = unheard.take() {
                 opa.hear(&class, &request, &active).await;
             }
+            if let Some(refusal) = self.refusal(Some(&active), &credential).await? {
+                return Ok(refusal);
+            }
             if let Some(tag) = request.held_tag(&active) {
                 opa.filter(|_| !wait.is_zero()).inspect(|opa| opa.end_long_poll(&class, &active));
                 return Ok(tagged(StatusCode::NOT_MODIFIED, &tag, Body::default()));
@@ -98,7 +109,7 @@ impl Bundles {
                 let empty = self.opa.offer_empty(&class, &request, &active);
                 return Ok(tagged(StatusCode::OK, &empty.tag(), Body::whole(empty.bundle(&class)?)));
             }
-            let error = match self.open(&active, client).await {
+            let error = match self.open(&class, &active, client).await {
                 Ok(body) => {
                     if let Some(opa) = opa {
                         opa.offer_bundle(&class, &active).await;
@@ -114,9 +125,23 @@ impl Bundles {
         }
     }
 
-    async fn open(&self, active: &Active, client: &Client) -> Result<Body> {
+    /// Set if the bundle is secret, and the client may not have it.
+    async fn refusal(&self, active: Option<&Active>, credential: &Credential) -> Result<Option<Reply>> {
+        if active.is_none_or(|active| active.generation.is_none()) {
+            return Ok(None);
+        }
+        let credential = credential.clone();
+        let is_right = self.workers.run(move || Ok(credential.is_right())).await?;
+        Ok((!is_right).then(|| text(StatusCode::FORBIDDEN, token::REFUSAL)))
+    }
+
+    async fn open(&self, class: &ClassName, active: &Active, client: &Client) -> Result<Body> {
         let (path, sha256) = (active.path.clone(), wanted_tag(active).to_owned());
-        let open = move || open_checked(&path, &sha256);
+        let (class, generation, data) = (class.clone(), active.generation, self.device.data.clone());
+        let open = move || {
+            let secrets = generation.map(|_| saved_secrets(&RealDisk, &Paths::beside(data))).unwrap_or_default();
+            open_checked(&path, &sha256, &secrets.cipher(&class, generation).context("its secret is lost")?)
+        };
         // A bundle of one piece takes no place, and so waits for no other client.
         if active.bytes <= PIECE_BYTES {
             let read = move || {
@@ -156,8 +181,8 @@ fn preferred_wait(headers: &HeaderMap) -> Duration {
 }
 
 /// An activation replaces the name and leaves the open file alone. Damage to that file breaks the reply off.
-fn open_checked(path: &Path, sha256: &str) -> Result<(Box<dyn Read + Send>, Option<u64>)> {
-    let mut file = Checked::new(File::open(path)?, sha256)?;
+fn open_checked(path: &Path, sha256: &str, cipher: &Cipher) -> Result<(Box<dyn Read + Send>, Option<u64>)> {
+    let mut file = Checked::new(File::open(path)?, sha256, cipher)?;
     let (is_gzip, len) = (file.fill_buf()?.starts_with(&GZIP_START), file.len);
     Ok(match is_gzip {
         true => (Box::new(file), Some(len)),

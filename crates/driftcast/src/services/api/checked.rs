@@ -5,6 +5,7 @@
 
 use std::io::{self, BufRead, ErrorKind, Read, Seek};
 
+use driftcast_core::secret::Cipher;
 use sha2::{Digest, Sha256};
 
 /// The notes take a thousandth of the file's size.
@@ -22,13 +23,13 @@ pub struct Checked<R> {
 
 impl<R: Read + Seek> Checked<R> {
     /// `sha256` is in hexadecimal.
-    pub fn new(mut file: R, sha256: &str) -> io::Result<Self> {
+    pub fn new(mut file: R, sha256: &str, cipher: &Cipher) -> io::Result<Self> {
         let (mut hasher, mut piece, mut hashes) = (Sha256::new(), Vec::new(), Vec::new());
         loop {
             let hash = read_piece(&mut file, &mut hasher, &mut piece)?;
             if piece.is_empty() {
                 require(
-                    hex::encode(hash) == sha256,
+                    hex::encode(cipher.hash(hash)) == sha256,
                     "it is damaged, or is being replaced: its hash is not the signed one",
                 )?;
                 break;
@@ -100,7 +101,9 @@ mod tests {
             (|file| file.push(0), false),
         ];
         for (change, is_intact) in changes {
-            let mut checked = Checked::new(Cursor::new(signed.clone()), &hex::encode(Sha256::digest(&signed))).unwrap();
+            let mut checked =
+                Checked::new(Cursor::new(signed.clone()), &hex::encode(Sha256::digest(&signed)), &Cipher::default())
+                    .unwrap();
             change(checked.file.get_mut());
             let mut read = Vec::new();
             for _ in 0..2 {

@@ -59,6 +59,7 @@ impl Overview {
         let note = class.note.as_deref().unwrap_or_default();
         match class.state {
             ClassState::Rejected => Some(format!("the newest version is rejected: {note}")),
+            ClassState::NoKey => Some(note.into()),
             _ if class.version.is_none() => Some("no bundle is active".into()),
             _ if class.parts.is_some() => class.parts.as_ref()?.iter().find_map(|part| self.class_fault(part)),
             ClassState::Disputed => Some(format!("it is disputed: {note}")),

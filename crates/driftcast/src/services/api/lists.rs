@@ -10,6 +10,7 @@ use hyper::header::{CACHE_CONTROL, HeaderValue};
 use hyper::{StatusCode, Uri};
 use serde::Serialize;
 
+use super::token::{self, Credential};
 use super::workers::Workers;
 use super::{Body, Reply, reply};
 use crate::daemon::Handle;
@@ -42,13 +43,17 @@ impl From<&Answer> for Told {
 }
 
 /// `rest` is what follows `/lists/` in the path of `uri`.
-pub async fn answer(rest: &str, uri: &Uri, daemon: Handle, workers: &Workers) -> Result<Reply> {
+pub async fn answer(rest: &str, uri: &Uri, credential: Credential, daemon: Handle, workers: &Workers) -> Result<Reply> {
     let refusal =
         |status, error: anyhow::Error| (status, Told { reason: Some(format!("{error:#}")), ..Told::default() });
+    let look_up = move |list, id, max_age| {
+        Ok(Some(daemon.look_up(&list, &id, max_age)).filter(|answer| !answer.is_secret || credential.is_right()))
+    };
     let (status, told) = match question(rest, uri) {
         Err(error) => refusal(StatusCode::BAD_REQUEST, error),
-        Ok((list, id, max_age)) => match workers.run(move || Ok(daemon.look_up(&list, &id, max_age))).await {
-            Ok(answer) => (status_of(&answer.verdict), Told::from(&answer)),
+        Ok((list, id, max_age)) => match workers.run(move || look_up(list, id, max_age)).await {
+            Ok(Some(answer)) => (status_of(&answer.verdict), Told::from(&answer)),
+            Ok(None) => refusal(StatusCode::FORBIDDEN, anyhow::anyhow!(token::REFUSAL)),
             Err(error) => refusal(StatusCode::SERVICE_UNAVAILABLE, error),
         },
     };

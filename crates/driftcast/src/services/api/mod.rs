@@ -10,6 +10,7 @@ pub mod opa;
 mod overview;
 mod places;
 mod ready;
+pub mod token;
 mod workers;
 
 use std::convert::Infallible;
@@ -30,6 +31,7 @@ use self::body::Body;
 use self::bundles::Bundles;
 pub use self::lists::Told;
 pub use self::overview::Overview;
+use self::token::Credential;
 use self::workers::Workers;
 use super::Device;
 
@@ -88,6 +90,9 @@ impl Client {
 }
 
 pub async fn serve(listener: TcpListener, device: Device, memory_bytes: u64) {
+    if let Err(error) = token::make(&device.data) {
+        tracing::warn!("no client can be given a secret class: {error:#}");
+    }
     let (bundles, connections) = (Bundles::new(device.clone(), memory_bytes), watch::Sender::new(0));
     let [health, status] = [(); 2].map(|()| Workers::new(1, ANSWER_LIMIT));
     let lists = Workers::new(lists::WORKERS, ANSWER_LIMIT);
@@ -152,7 +157,16 @@ async fn route(request: Parts, api: &Api, client: &Client) -> Reply {
     let overview = move || anyhow::Ok(Overview::new(handle.report()?, &data));
     let reply = match (path, path.strip_prefix("/bundles/")) {
         (_, Some(class)) => api.bundles.reply(class, &request.headers, client).await,
-        _ if path.starts_with(LISTS) => lists::answer(&path[LISTS.len()..], &request.uri, probe, &api.lists).await,
+        _ if path.starts_with(LISTS) => {
+            lists::answer(
+                &path[LISTS.len()..],
+                &request.uri,
+                Credential::of(&request.headers, &api.device.data),
+                probe,
+                &api.lists,
+            )
+            .await
+        }
         ("/health", _) => api.health.run(move || probe.with_node(|_, _| text(StatusCode::OK, "ok"))).await,
         ("/ready", _) => ready::check(probe, &api.health, &api.start).await.map(|()| text(StatusCode::OK, "ok")),
         ("/status", _) => api.status.run(move || json(&overview()?)).await,

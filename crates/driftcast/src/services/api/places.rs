@@ -47,12 +47,12 @@ impl Reader {
     }
 }
 
-pub struct Place {
+pub struct DownloadSlot {
     _permits: Vec<OwnedSemaphorePermit>,
     reader: Arc<Reader>,
 }
 
-impl Place {
+impl DownloadSlot {
     /// Says whether the download waits for its client from now on, rather than for the disk or the processor.
     pub fn waits_for_client(&self, waits: bool) {
         let waited = self.reader.waited();
@@ -68,7 +68,7 @@ impl Places {
     }
 
     /// `cut_off` is told if the place must be given up.
-    pub async fn take(&self, sha256: &str, cut_off: Arc<Notify>) -> Result<Place> {
+    pub async fn take(&self, sha256: &str, cut_off: Arc<Notify>) -> Result<DownloadSlot> {
         let turn = {
             let mut turns = locked(&self.turns);
             turns.retain(|_, turn| Arc::strong_count(turn) > 1);
@@ -93,7 +93,7 @@ impl Places {
             permits = reserved => permits?,
             () = sleep(WAIT_LIMIT) => bail!("other downloads take all the memory that there is for them"),
         };
-        Ok(Place { _permits, reader })
+        Ok(DownloadSlot { _permits, reader })
     }
 
     async fn make_room(&self) -> Infallible {

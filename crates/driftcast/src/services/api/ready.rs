@@ -57,7 +57,7 @@ async fn await_answer(daemon: &Handle, workers: &Workers, may_answer: bool) -> R
 fn lacking(status: &Status, needs: &BTreeMap<ClassName, [u64; 2]>) -> BTreeMap<ClassName, u64> {
     let is_bare = status.classes.values().all(|class| class.version.is_none());
     let classes = status.classes.iter().filter(|(name, class)| match class.state {
-        ClassState::Rejected | ClassState::NoRoom => false,
+        ClassState::Rejected | ClassState::NoRoom | ClassState::NoKey => false,
         ClassState::Fetching | ClassState::Recovering => class.progress.is_some(),
         _ => needs.contains_key(name),
     });

@@ -66,7 +66,7 @@ impl HookArgs {
         self.hook.iter().try_for_each(|hook| hook.find("hook"))
     }
 
-    pub(super) fn is_empty(&self) -> bool {
+    pub fn is_empty(&self) -> bool {
         self.hook.is_empty()
     }
 

@@ -94,6 +94,13 @@ impl Truck {
         node.measure(link, Path { round_trip_us: Some(self.round_trip_us), ..Path::default() });
     }
 
+    fn take_only_cards(&mut self) {
+        let Station { node, now, .. } = &mut self.station;
+        node.take_classes(*now, Some([class("cards")].into()));
+        node.relay_others(*now, false);
+        self.picks = Picks::of_node(node);
+    }
+
     /// Its NAT forgets it, and its next keepalive comes from another port.
     fn move_port(&mut self) {
         self.at.0.set_port(self.at.0.port() + 1);
@@ -329,12 +336,7 @@ fn a_push_that_answers_a_keepalive_is_repeated_as_soon_as_any_other() {
 
 #[test]
 fn a_truck_pays_nothing_for_other_classes_until_their_newest_statements_ride_with_its_own() {
-    let mut day = Day::idle(1, 0.0, |truck| {
-        let Station { node, now, .. } = &mut truck.station;
-        node.take_classes(*now, Some([class("cards")].into()));
-        node.relay_others(*now, false);
-        truck.picks = Picks::of_node(node);
-    });
+    let mut day = Day::idle(1, 0.0, Truck::take_only_cards);
     for name in ["keys", "routes"].repeat(4) {
         day.publish(name, name == "keys");
         day.run(7.0);
@@ -347,4 +349,20 @@ fn a_truck_pays_nothing_for_other_classes_until_their_newest_statements_ride_wit
     let (pushes, bytes) = (day.mean(|truck| truck.pushed), day.mean(|truck| truck.paid_bytes) - idle_bytes);
     assert!(pushes == 1.0 && bytes < 1_400.0, "{pushes} pushes of {bytes} bytes");
     assert!(day.trucks.iter().all(|truck| truck.station.node.digest() == day.office.station.node.digest()));
+}
+
+#[test]
+fn a_truck_neither_asks_for_the_revocations_of_other_classes_nor_needs_a_link_for_lacking_them() {
+    let mut day = Day::idle(1, 0.0, Truck::take_only_cards);
+    for name in ["keys", "cards"].repeat(3) {
+        day.publish(name, true);
+        day.run(3.0);
+    }
+    day.run_until_level();
+    // A truck with a new port is called for a report.
+    day.trucks.iter_mut().for_each(Truck::move_port);
+    day.run(120.0);
+    day.trucks.iter_mut().for_each(|truck| truck.paid_bytes = 0);
+    day.run(50.0);
+    assert!(day.mean(|truck| truck.paid_bytes) < 200.0);
 }

@@ -8,7 +8,8 @@ use driftcast::link::gateway::{Bulletin, MAX_ROWS, Pass, Target};
 use driftcast::link::picks::Picks;
 use driftcast::link::seal::{Seal, marked_id};
 use driftcast_core::Bytes;
-use driftcast_core::node::{LinkConfig, LinkId, Quiet};
+use driftcast_core::node::{JobKind, LinkConfig, LinkId, Quiet};
+use driftcast_core::parcel::Parcel;
 use driftcast_core::wire::{Part, PeerState, parts};
 use driftcast_issuer::Change;
 
@@ -102,11 +103,29 @@ impl Yard {
 
     /// Adds so many bytes to the list, and gives the gateway that release.
     fn publish(&mut self, bytes: usize, is_urgent: bool) {
+        let parcel = self.sign(bytes, is_urgent);
+        self.office.station.import(parcel);
+        self.office.pass(0);
+    }
+
+    /// The same for a revocation that the gateway pushes before it has made the bundle, as a daemon does.
+    fn pass_on(&mut self, bytes: usize) {
+        let (parcel, mut held) = (self.sign(bytes, true), Vec::new());
+        let Station { node, now, store, .. } = &mut self.office.station;
+        node.import(*now, parcel);
+        while let Some(job) = node.poll_job() {
+            if job.kind() == JobKind::Assemble { held.push(job) } else { node.finish(*now, job.run(store)) }
+        }
+        self.office.pass(0);
+        let Station { node, now, store, .. } = &mut self.office.station;
+        held.into_iter().for_each(|job| node.finish(*now, job.run(store)));
+    }
+
+    fn sign(&mut self, bytes: usize, is_urgent: bool) -> Parcel {
         self.list.extend(noise(self.list.len() as u64, bytes));
         let publish = if is_urgent { Rig::publish_urgent } else { Rig::publish };
         publish(&self.rig, "list", &Bytes::from(self.list.clone()));
-        self.office.station.import(self.rig.issuer.export().unwrap());
-        self.office.pass(0);
+        self.rig.issuer.export().unwrap()
     }
 
     fn run(&mut self, seconds: u64) {
@@ -147,6 +166,19 @@ fn a_small_revocation_costs_one_frame_and_an_acknowledgement() {
         yard.run(20);
         yard.assert_all_current_without_links();
         assert_eq!((yard.trucks[1].down.len(), yard.trucks[1].up.concat().len()), (count, 12 * count));
+    }
+}
+
+/// The checkpoint moves several times, and the log loses its start.
+#[test]
+fn every_capsule_of_a_long_stream_can_be_opened() {
+    let mut yard = Yard::new();
+    for count in 1..=50 {
+        yard.pass_on(400);
+        yard.run(1);
+        let is_push = |frame: &&Vec<u8>| matches!(Control::parse(frame), Some(Control::Push { .. }));
+        assert_eq!(yard.trucks[1].down.iter().filter(is_push).count(), count);
+        yard.assert_all_current_without_links();
     }
 }
 

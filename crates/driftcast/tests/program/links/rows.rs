@@ -207,7 +207,10 @@ fn a_truck_brings_a_crowded_gateway_that_has_lost_the_issuer_what_another_has_pu
     let is_heartbeat =
         |part: Part<'_>| matches!(part, Part::Head(head) if Head::parse(head).unwrap().kind == Kind::Heartbeat);
     let first = nat.state().up.iter().find(|(_, frame)| !parts(frame).any(is_heartbeat)).unwrap().1.clone();
-    assert!(matches!(Control::parse(&first), Some(Control::Keepalive { .. })), "it does not offer the release unasked");
+    assert!(
+        matches!(Control::parse(&first), Some(Control::Keepalive { .. })),
+        "it does not offer the release unasked: {first:?}"
+    );
 }
 
 #[test]

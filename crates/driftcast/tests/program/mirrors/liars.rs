@@ -250,8 +250,8 @@ fn a_head_that_changes_without_end_is_polled_no_faster() {
 
 #[test]
 fn an_answer_that_overdraws_the_budget_stops_no_poll() {
-    // Five such heads empty the general bucket, so all of the sixth is an overdraft.
-    const LONG_HEADS: usize = 6;
+    // Ten such heads take all that the day leaves for short traffic, so all of the next is a debt.
+    const LONG_HEADS: usize = 11;
     let (rig, count) = (Rig::new(), AtomicU32::new(0));
     rig.publish("list", b"allow 17", &[]);
     // Padding in the body would not be read.
@@ -260,7 +260,7 @@ fn an_answer_that_overdraws_the_budget_stops_no_poll() {
         let long = Answer { headers: headers.clone(), ..Answer::new(200, head.clone()) };
         if count.fetch_add(1, Ordering::Relaxed) < LONG_HEADS as u32 { long } else { answer }
     });
-    let truck = rig.truck("truck", &[&format!("http://{}?poll=3s&budget=2MB", rig.web.at)]);
+    let truck = rig.truck("truck", &[&format!("http://{}?poll=3s&budget=1MB", rig.web.at)]);
     wait_until("the long heads have come", || rig.web.requests("head").len() >= LONG_HEADS);
     truck.wait_for_problem("holding back all but urgent data until");
     rig.publish("revocations", b"deny 17", &["--urgent"]);

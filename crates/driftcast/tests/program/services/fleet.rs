@@ -124,6 +124,8 @@ fn a_script_waits_until_the_share_has_a_release_and_every_gateway_has_answered()
     succeeds(&mut wait(bad, "--share=50%"));
     wait_for_guests(&[api], bad, [1, 0, 1]);
     fails(&mut wait(bad, "--timeout=1"), "99% in time: 50% of 2 connected trucks have it, and 1 rejected it");
+    let staged = fleet.publish_with("list", b"good soon", &["--stage", "50%"]) + driftcast_core::statement::STAGED_STEP;
+    fails(&mut wait(staged, "--timeout=1m"), "that version is staged or scheduled");
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod api;
 mod checks;
+mod collectors;
 mod fleet;
 mod hooks;
 mod host;
@@ -9,7 +10,7 @@ mod imports;
 mod lookups;
 mod opa;
 mod outside;
-mod rig;
+pub mod rig;
 mod rollouts;
 mod status;
 mod stopping;

@@ -72,6 +72,29 @@ fn opa_changes_its_decision_by_long_polling_and_does_not_spin() {
 
 #[test]
 #[ignore = "needs opa"]
+fn opa_loads_a_secret_bundle_with_the_token_and_goes_on_after_an_eviction() {
+    let rig = Rig::new();
+    crate::secrets::give_key(&rig.fleet, rig.fleet.unenrolled("device"), 1);
+    let _daemon = rig.start(&[]);
+    let credentials = json!({"bearer": {"token_path": rig.device.data.join("api-token")}});
+    let polling = json!({"long_polling_timeout_seconds": 2, "min_delay_seconds": 1, "max_delay_seconds": 1});
+    let config = json!({
+        "services": {"local": {"url": format!("http://{}", rig.api), "credentials": credentials}},
+        "bundles": {"policy": {"service": "local", "resource": "bundles/policy", "polling": polling}},
+    });
+    let opa = Opa::start(&rig, address(), &config);
+    fs::create_dir(rig.fleet.path("source")).unwrap();
+    for serial in ["17", "18"] {
+        fs::write(rig.fleet.path("source/data.json"), json!({ "revoked": serial }).to_string()).unwrap();
+        succeeds(&mut command(&rig, "opa build --bundle source --output built.tar.gz"));
+        succeeds(rig.fleet.issuer("evict").arg(serial));
+        rig.fleet.publish_with("policy", &fs::read(rig.fleet.path("built.tar.gz")).unwrap(), &["--secret"]);
+        opa.comes_to_hold(&json!({ "revoked": serial }));
+    }
+}
+
+#[test]
+#[ignore = "needs opa"]
 fn opa_unloads_a_retired_class_keeps_the_others_and_loads_it_again_when_it_is_revived() {
     let (rig, opa_at) = (Rig::new(), address());
     let _daemon = rig.start(&[]);

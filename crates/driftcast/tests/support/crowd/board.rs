@@ -20,6 +20,8 @@ pub struct Board {
     pub wrong: AtomicU64,
     pub sent_frames: AtomicU64,
     pub received_frames: AtomicU64,
+    /// The processor time of real nodes' chores: to make bundles, and to be able to serve neighbours.
+    pub chores_us: [AtomicU64; 2],
     /// The longest that a thread has worked without emptying its sockets, which bounds how long it kept a frame waiting.
     pub longest_lag_us: AtomicU64,
 }

@@ -13,7 +13,7 @@ use crate::statement::Release;
 use crate::storage::{Key, Storage};
 use crate::{Timestamp, Version, encoding, hash};
 
-/// Fewer changes than this cost less in lanes of their own than a fountain's descriptions and tables do.
+/// Fewer changes than this cost less in tracks of their own than a fountain's descriptions and tables do.
 pub const LEAST_ENTRIES: usize = 6;
 /// A listener can use no symbol without the table, and a table of this many comes within a minute's stay.
 const MOST_UNITS: usize = 192;
@@ -21,8 +21,8 @@ const MOST_UNITS: usize = 192;
 const TABLE_PATTERNS: usize = 2;
 const LEAST_TABLE_LEAVES: usize = 2;
 const MOST_TABLE_LEAVES: usize = 5;
-/// A listener that lacks all the urgent entries has them after about this many patterns, or a minute and a half at 4 kbit/s.
-const URGENT_PATTERNS: f64 = 2.75;
+/// A listener that lacks all the urgent entries has them after about this many patterns, or a stay of a minute at 4 kbit/s.
+const URGENT_PATTERNS: f64 = 2.4;
 /// That allows for chance in what is lost, which grows with the square root of the number of symbols.
 const URGENT_DEVIATIONS: f64 = 3.0;
 /// A revocation of this age counts half, as many listeners have it. Its weight then falls with the fourth power of its age.

@@ -2,11 +2,13 @@
 //!
 //! A listener may tune in at any moment, so the payload goes out in *cycles* that each stand alone: an *anchor*, which
 //! proves a few nodes of the tree up to the root, and then symbols with short proofs that end at those nodes. Each
-//! anchor also covers the cycle before it, for listeners who missed that one's anchor and have kept its frames.
+//! anchor also covers the cycle before it, for listeners who missed that one's anchor and have kept its frames. The first
+//! covers the cycle after it instead, since a busy stream's payload may last only two cycles.
 
 use std::ops::Range;
 
 use super::unit::OPENING_GAP_S;
+use crate::capsule::Rider;
 use crate::node::link::LinkConfig;
 use crate::payload::{Geometry, SUBTREE_LEAVES, Span};
 use crate::wire;
@@ -20,6 +22,10 @@ const LONG_CYCLE_US: u64 = 6_000_000;
 const TIGHT_CYCLES: f64 = 2.0;
 /// A listener who needs little should hear the statement several times in a stay of a minute, however thin the share.
 const SMALL_NEED_GAP_US: f64 = 15e6;
+/// The slowest listeners of a small revocation are those who lose its statement twice, so that comes this often. With fewer
+/// symbols than these between, a minimum share would no longer bring newcomers their checkpoint at 20% loss.
+const AWAITED_GAP_US: f64 = 4e6;
+const LEAST_AWAITED_FRAMES: f64 = 4.0;
 /// What a frame of symbols spends on its header and a short proof.
 const FRAME_BYTES: usize = 30;
 /// What a typical anchor takes.
@@ -45,8 +51,8 @@ pub enum Part {
 pub struct Rhythm {
     geometry: Geometry,
     pub mtu: usize,
-    /// See [`Audience::spare_bytes`].
-    spare_bytes: usize,
+    /// See [`Audience::rider_bytes`].
+    rider_bytes: usize,
     /// The height at which the symbols' proofs end. At the root's there are no anchors.
     top: u8,
     frame_leaves: u32,
@@ -61,8 +67,10 @@ pub struct Audience {
     pub share: f64,
     /// Whether some of them need about all of that share to be done within the promised time.
     pub is_tight: bool,
-    /// What each frame of symbols must leave free. Such a frame has nothing else.
-    pub spare_bytes: usize,
+    /// See [`Item::is_awaited`](super::item::Item::is_awaited).
+    pub is_awaited: bool,
+    /// The length of the shards that ride on the symbols, or zero. A frame that may bear one has nothing else.
+    pub rider_bytes: usize,
     /// The length of each frame of the statement that listeners need first.
     pub statement_frames: Vec<usize>,
 }
@@ -79,7 +87,8 @@ impl Rhythm {
         let frame_cost = (config.frame_overhead + FRAME_BYTES) as f64;
         // A longer frame spends less on overhead, and a shorter one is sooner begun and sooner ended.
         let most_leaves = (config.mtu.saturating_sub(FRAME_BYTES) / size).clamp(1, wire::MAX_RUN as usize) as u32;
-        let frame_leaves = (((need_bytes * frame_cost).sqrt() / size as f64).round() as u32).clamp(1, most_leaves);
+        let frame_leaves = ((need_bytes * frame_cost).sqrt() / size as f64).round() as u32;
+        let frame_leaves = frame_leaves.max(audience.rider_bytes.div_ceil(size) as u32).clamp(1, most_leaves);
         let frame_bytes = frame_leaves as usize * size;
         let statement_bytes: usize = audience.statement_frames.iter().map(|len| len + config.frame_overhead).sum();
         let need_frames = (need_bytes / frame_bytes as f64).ceil();
@@ -99,6 +108,9 @@ impl Rhythm {
         let stay_frames = frames_in((audience.share * SMALL_NEED_GAP_US) as u64).max(2.0);
         let is_small = need_frames <= MAX_CYCLE_FRAMES && !audience.is_tight;
         let gap_frames = if is_small { gap_frames.min(stay_frames) } else { gap_frames };
+        let awaited_frames = frames_in((audience.share * AWAITED_GAP_US) as u64).max(LEAST_AWAITED_FRAMES);
+        let is_awaited = audience.is_awaited && need_frames <= MAX_CYCLE_FRAMES;
+        let gap_frames = if is_awaited { gap_frames.min(awaited_frames) } else { gap_frames };
         let most_frames = gap_frames.min(frames_in(LONG_CYCLE_US)).min(tight_frames);
 
         let shapes = (0..=geometry.depth()).flat_map(|top| {
@@ -107,8 +119,8 @@ impl Rhythm {
                 let cycle_frames = (most_frames / parts).ceil();
                 let cycles_per_statement = (gap_frames / cycle_frames).round() as u32;
                 let cycle_leaves = (cycle_frames as u32 * frame_leaves).min(SUBTREE_LEAVES);
-                let (mtu, spare_bytes) = (config.mtu, audience.spare_bytes);
-                Self { geometry, mtu, spare_bytes, top, frame_leaves, cycle_leaves, cycles_per_statement }
+                let (mtu, rider_bytes) = (config.mtu, audience.rider_bytes);
+                Self { geometry, mtu, rider_bytes, top, frame_leaves, cycle_leaves, cycles_per_statement }
             })
         });
         let costed = shapes.filter_map(|shape| Some((shape, shape.cost(config, audience, gap_frames)?)));
@@ -118,13 +130,14 @@ impl Rhythm {
     /// The parts of the cycle that starts at leaf `first` of `visit`, and ends with it at the latest.
     pub fn cycle(&self, first: u32, visit: &Range<u32>) -> Option<Vec<Part>> {
         let end = visit.end.min(first + self.cycle_leaves);
-        let covered = first.saturating_sub(self.cycle_leaves).max(visit.start)..end;
+        let start = first.saturating_sub(self.cycle_leaves).max(visit.start);
+        let covered = start..visit.end.min(start + 2 * self.cycle_leaves);
         let mut parts = self.anchor(covered)?;
-        let mut next = first;
+        let (mut next, spare_bytes) = (first, if self.rider_bytes > 0 { Rider::BYTES } else { 0 });
         while next < end {
             let spans =
                 (1..=self.frame_leaves.min(end - next)).rev().map(|count| Span::leaves(next..next + count, self.top));
-            let span = spans.into_iter().find(|span| self.size(Part::Symbols(*span)) + self.spare_bytes <= self.mtu)?;
+            let span = spans.into_iter().find(|span| self.size(Part::Symbols(*span)) + spare_bytes <= self.mtu)?;
             next += span.count;
             parts.push(Part::Symbols(span));
         }
@@ -146,7 +159,7 @@ impl Rhythm {
     /// listeners who need little and would wait for the longer frame.
     pub fn joins(&self, part: Part, len: usize, has_statement: bool) -> bool {
         len + self.size(part) <= self.mtu
-            && !((has_statement || self.spare_bytes > 0) && matches!(part, Part::Symbols(_)))
+            && !((has_statement || self.rider_bytes > 0) && matches!(part, Part::Symbols(_)))
     }
 
     fn size(&self, part: Part) -> usize {

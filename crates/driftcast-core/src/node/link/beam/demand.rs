@@ -120,7 +120,7 @@ fn least_wait_s(age_s: f64) -> f64 {
 }
 
 impl Role {
-    /// How much of a payload is left to this release's lanes, if those of a shortcut or a general release bring the rest.
+    /// How much of a payload is left to this release's tracks, if those of a shortcut or a general release bring the rest.
     /// `newer_bytes` of the release come after the payload.
     fn most_bytes(self, release: &Release, spec: &PayloadSpec, newer_bytes: u64, lack: Lack) -> u64 {
         let general = release.general_body();
@@ -156,13 +156,13 @@ impl<'a> DemandBuilder<'a> {
         self.demand
     }
 
-    /// A staged release is routine news, and has lanes for what the general one does not bring. A dear one is left out while
-    /// a revocation is within its promised time, since its minimum share could take most of the beam.
+    /// A staged release is routine news, and has tracks for what the general one does not bring. A dear one is left out while
+    /// a lone revocation is within its promised time, since its minimum share could take most of the beam.
     fn add_staged(&mut self, general: &Release) {
         let Some(staged) = general.staged() else { return };
         let step_bytes = staged.offset_of(general.tip()).map(|offset| staged.log_len() - offset);
         let is_dear = step_bytes.unwrap_or(typical_bytes(staged)) > self.config.bytes_in(DEAR_US);
-        if !(is_dear && self.urgency.has_young_revocation()) {
+        if !(is_dear && self.urgency.has_lone_revocation()) {
             self.add_release(staged, Role::Staged(step_bytes));
         }
     }
@@ -230,14 +230,19 @@ impl<'a> DemandBuilder<'a> {
             until_bytes = own.all(|(_, sent_bytes)| *sent_bytes < bytes).then_some(bytes);
             most_share = until_bytes.map_or(SHORTCUT_SHARE, |_| 1.0);
         }
-        let traffic = Traffic::of(urgent_s < URGENT_S && role != Role::Passed(Sequel::Dear));
+        let needed_s = if release.is_keys() { self.urgency.secret_age_s() } else { f64::INFINITY };
+        let traffic = Traffic::of(urgent_s.min(needed_s) < URGENT_S && role != Role::Passed(Sequel::Dear));
         let alone = || Item { until_bytes, ..Item::of(release.statement(), traffic) };
         let part = if matches!(role, Role::Passed(_)) { PASSED_PART } else { 1.0 };
         let urgent = self.waiting_for(urgent_s, part).map(|group| (group, most_share));
         // The release that has passed such a shortcut has the minimum shares.
         let typical = (role != Role::Shortcut(Sequel::Bearable)).then(|| self.typical(release, role, urgent_s));
         if release.len > 0 {
-            let rungs = typical.map_or(Vec::new(), |it| ladder::rungs(release, it, self.view, self.terms.listeners));
+            let mut rungs =
+                typical.map_or(Vec::new(), |it| ladder::rungs(release, it, self.view, self.terms.listeners));
+            // However old an eviction is, whoever has slept through it needs the keys on the way to a secret revocation.
+            let sleepers = Group { rank: Rank::OnTheWay, is_young: needed_s < PROMISE_S, ..BACKLOG };
+            rungs.extend((needed_s < NEWS_S).then(|| Rung::whole(sleepers)));
             self.add_payloads(release, role, &alone, &rungs, urgent);
         }
         if release.is_staged() {
@@ -283,7 +288,8 @@ impl<'a> DemandBuilder<'a> {
                 Role::Staged(Some(bytes)) => part(bytes),
                 _ => typical_bytes.max((spec.len / STREAM_PARTS).min(STREAM_LAGS * typical_bytes)),
             };
-            let mut item = Item { payload: Some(*spec), need_bytes, ..alone() };
+            let is_awaited = release.opens_with_checkpoint && urgent.is_some();
+            let mut item = Item { payload: Some(*spec), need_bytes, is_awaited, ..alone() };
             let is_newest = !matches!(role, Role::Shortcut(_) | Role::Passed(Sequel::Dear) | Role::Staged(_));
             if *spec == release.checkpoint.payload && is_newest {
                 item = checkpoints::or_former(item, release, self.view, self.terms.sent);

@@ -1,4 +1,4 @@
-//! The lane of the [fountain](crate::payload::fountain), which carries the recent changes of all classes together.
+//! The track of the [fountain](crate::payload::fountain), which carries the recent changes of all classes together.
 //!
 //! Each frame has one symbol with a short proof. Between them come the description, and anchors that reach both ways, so
 //! that a symbol can be checked if any of several has been heard.
@@ -28,18 +28,18 @@ const ROUND_FRAMES: u32 = OPENING_FRAMES + ROUND_LEAVES;
 const PATTERN_FRAMES: u32 = PATTERN_LEAVES / ROUND_LEAVES * ROUND_FRAMES;
 /// An anchor covers up to this many leaves on each side of it.
 const REACH_LEAVES: u32 = 2 * ROUND_LEAVES;
-/// In a lane of its own, the smallest change takes about this much in ten minutes: statements, anchors and spare symbols.
-const LANE_BYTES: u64 = 7000;
-/// A beam has a fountain if such lanes would take one part in this many of it.
+/// In a track of its own, the smallest change takes about this much in ten minutes: statements, anchors and spare symbols.
+const TRACK_BYTES: u64 = 7000;
+/// A beam has a fountain if such tracks would take one part in this many of it.
 const CROWDED_PARTS: u64 = 5;
 /// However slow the beam is, fewer classes than this gain too little to pay for a table.
 const LEAST_CLASSES: u64 = 9;
 /// This part of the symbols that a beam could send in ten minutes can be content that reaches a listener at 20% loss.
 const CONTENT_PART: f64 = 0.56;
-/// One class's ending may take one part in this many of the content. A larger one loses little in a lane of its own, and here
+/// One class's ending may take one part in this many of the content. A larger one loses little in a track of its own, and here
 /// it would hold up all the others.
 const ENDING_PARTS: u64 = 8;
-/// The table takes this much more airtime than the statements of a plain lane.
+/// The table takes this much more airtime than the statements of a plain track.
 const TABLE_MARGIN: f64 = 1.07;
 /// Each edition costs the listeners of that moment a description, an anchor and a leaf of its table. So a routine
 /// release may wait this long for the next.
@@ -64,7 +64,7 @@ impl FountainShape {
         let symbol_bytes = beam_bytes / (size + FRAME_BYTES + config.frame_overhead) as u64 * size as u64;
         let most_bytes = (MAX_SYMBOLS * STRIPES - MAX_UNITS) * (size / STRIPES);
         (config.kind == LinkKind::SendOnly).then(|| Self {
-            least_classes: beam_bytes.div_ceil(CROWDED_PARTS * LANE_BYTES).max(LEAST_CLASSES) as usize,
+            least_classes: beam_bytes.div_ceil(CROWDED_PARTS * TRACK_BYTES).max(LEAST_CLASSES) as usize,
             symbol_size: (size - size % STRIPES) as u16,
             room_bytes: ((symbol_bytes as f64 * CONTENT_PART) as u64).min(most_bytes as u64),
         })
@@ -163,13 +163,13 @@ impl OnAir {
 }
 
 /// Sends whichever edition is on the air.
-pub struct FountainLane {
+pub struct FountainTrack {
     on_air: OnAir,
     pub mtu: usize,
     next: u32,
 }
 
-impl FountainLane {
+impl FountainTrack {
     /// It starts with the description, in a random pattern, so that blind senders seldom repeat each other.
     pub fn new(on_air: &OnAir, mtu: usize, rng: &mut Rng) -> Self {
         let next = rng.u32(..LEAVES / PATTERN_LEAVES) * PATTERN_FRAMES;

@@ -11,7 +11,7 @@ use crate::statement::{Kind, Statement};
 const LEAST_SHARE: f64 = 0.005;
 const MOST_SHARE: f64 = 0.1;
 /// The ten minutes are promised to listeners who hear this part of the frames.
-const HEARD_PART: f64 = 0.8;
+pub const HEARD_PART: f64 = 0.8;
 /// If stays at random times bring this many whole heartbeats on average, 99% of the listeners get one. The share pays for
 /// that without [`copies`], so what those gain is a margin.
 const MEAN_ARRIVALS: f64 = 4.6;

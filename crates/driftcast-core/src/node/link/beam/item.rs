@@ -4,9 +4,9 @@ use super::cycle;
 use super::shards::Offer;
 use super::unit::Need;
 use crate::Version;
-use crate::node::link::{LinkConfig, Traffic};
+use crate::node::link::{LinkConfig, Traffic, View};
 use crate::payload::PayloadSpec;
-use crate::statement::{Kind, Statement};
+use crate::statement::{Kind, Release, Statement};
 
 /// A listener that lacks a chain of roots needs the rest of the promised time for its releases. So the chain's minimum
 /// share is enough to send it this many times.
@@ -22,37 +22,40 @@ pub struct Item {
     pub capsule: Option<Offer>,
     /// Whether those shards also [ride](super::rides) on other items' symbols.
     pub rides: bool,
-    /// What each frame of symbols leaves free for a rider. It is zero unless the item carries them.
-    pub spare_bytes: usize,
+    /// The length of the shards that ride on its symbols. It is zero unless the item carries them.
+    pub rider_bytes: usize,
     /// The size of the need for which the payload is cut into cycles.
     pub need_bytes: u64,
     /// Whether some listeners need about all of its share to be done within the promised time.
     pub is_tight: bool,
+    /// Whether it is a revocation's stream that has the checkpoint too, so that no capsule hastens it.
+    pub is_awaited: bool,
     /// Whether it takes its [turns](super::turns) by the frame.
     pub is_fast: bool,
-    /// The schedule is made again once its lane has sent this much.
+    /// The schedule is made again once its track has sent this much.
     pub until_bytes: Option<u64>,
     pub traffic: Traffic,
     pub share: f64,
 }
 
-/// An item of the last schedule, and the bytes that its lane has sent.
+/// An item of the last schedule, and the bytes that its track has sent.
 pub type Sent<'a> = (&'a Item, u64);
 
 impl Item {
     /// A statement alone, which has no share yet.
     pub fn of(statement: &Statement, traffic: Traffic) -> Self {
         let (before, payload, capsule, need_bytes, is_tight, is_fast, until_bytes, share) = Default::default();
-        let (statement, rides, spare_bytes) = (statement.clone(), false, 0);
+        let (statement, rides, rider_bytes, is_awaited) = (statement.clone(), false, 0, false);
         Self {
             statement,
             before,
             payload,
             capsule,
             rides,
-            spare_bytes,
+            rider_bytes,
             need_bytes,
             is_tight,
+            is_awaited,
             is_fast,
             until_bytes,
             traffic,
@@ -60,12 +63,25 @@ impl Item {
         }
     }
 
+    /// The general release that has its statement, unless its payload is another than that release's newest.
+    pub fn release<'a>(&self, view: View<'a>) -> Option<&'a Release> {
+        let mut releases = view.catalog.classes.values().flat_map(|class| class.known_releases());
+        let release = releases.find(|release| !release.is_staged() && *release.statement() == self.statement)?;
+        (self.capsule.is_some() || release.payloads().next() == self.payload.as_ref()).then_some(release)
+    }
+
+    /// An item that sends this one's release as shards.
+    pub fn as_capsule(&self, offer: Offer, share: f64) -> Self {
+        let until_bytes = self.until_bytes;
+        Self { capsule: Some(offer), share, is_fast: true, until_bytes, ..Self::of(&self.statement, self.traffic) }
+    }
+
     /// Statements that go out in turn. `None` if there are none.
     pub fn chain(mut before: Vec<Statement>, traffic: Traffic) -> Option<Self> {
         before.pop().map(|last| Self { before, ..Self::of(&last, traffic) })
     }
 
-    /// Whether one lane can go on from this item to the other.
+    /// Whether one track can go on from this item to the other.
     pub fn is_like(&self, other: &Self) -> bool {
         let kinds = [self, other].map(|item| item.statement.head().kind);
         let is_successor = kinds == [Kind::Heartbeat; 2] || kinds == [Kind::Description; 2];

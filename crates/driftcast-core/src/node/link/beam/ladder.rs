@@ -19,6 +19,11 @@ pub struct Rung {
 }
 
 impl Rung {
+    /// Listeners who need the whole bundle.
+    pub fn whole(group: Group) -> Self {
+        Self { group, last_bytes: None }
+    }
+
     /// What they lack of one of the release's [`payloads`].
     pub fn lacked(&self, release: &Release, spec: &PayloadSpec, newer_bytes: u64) -> u64 {
         match self.last_bytes {
@@ -44,7 +49,9 @@ pub fn rungs(release: &Release, typical: Group, view: View<'_>, listeners: Liste
     let is_urgent_file = release.is_list && release.class.list_of().is_some();
     let far = if is_urgent_file { Rank::OnTheWay } else { Rank::Distant };
     let behind = Group { rank: typical.rank.max(far), is_pressing: typical.is_pressing, ..BACKLOG };
-    let recent = Group { least_wait_s: BACKLOG.least_wait_s, ..fewer };
+    // Few need a whole bundle beside the steps that many lack, so they slow those only for a revocation's first ten minutes.
+    let with_bundle = if typical_bytes == 0 || typical.is_young { fewer } else { Group { rank: behind.rank, ..fewer } };
+    let recent = Group { least_wait_s: BACKLOG.least_wait_s, ..with_bundle };
     // Most devices have a bundle that is only made urgent, and the others may lack any of it.
     let is_made_urgent = typical.has_claim() && checkpoints::makes_old_bundle_urgent(release);
     let is_stranding = is_made_urgent || checkpoints::may_strand(release, view);
@@ -59,10 +66,8 @@ pub fn rungs(release: &Release, typical: Group, view: View<'_>, listeners: Liste
     let in_log = payloads(release).take(release.segments.len()).map(|(spec, newer_bytes)| newer_bytes + spec.len);
     let in_log = in_log.map(|bytes| (if is_made_urgent { fewer } else { behind }, bytes.min(log_bytes)));
     let last = last.into_iter().chain(in_log).map(|(group, bytes)| Rung { group, last_bytes: Some(bytes) });
-    // Very few have begun with a version that was undone, so they slow a step that many lack only for its first ten minutes.
-    let stranded = if typical_bytes == 0 || typical.is_young { fewer } else { Group { rank: behind.rank, ..fewer } };
-    let whole = is_stranding.then_some(stranded).or((!listeners.are_enrolled).then_some(behind));
-    last.chain(whole.map(|group| Rung { group, last_bytes: None })).collect()
+    let whole = is_stranding.then_some(with_bundle).or((!listeners.are_enrolled).then_some(behind));
+    last.chain(whole.map(Rung::whole)).collect()
 }
 
 /// What a listener needs of `release` that lacks only its revocation. `None` if that is mostly routine steps, or unknown.

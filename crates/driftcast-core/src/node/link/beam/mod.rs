@@ -1,7 +1,7 @@
 //! The sending end of a one-way link: a data carousel.
 //!
-//! Its [schedule] gives each payload and statement a [lane] with a share of the airtime.
-//! It takes one frame at a time from the lane whose [turn](turns) it is.
+//! Its [schedule] gives each payload and statement a [track] with a share of the airtime.
+//! It takes one frame at a time from the track whose [turn](turns) it is.
 
 mod checkpoints;
 mod cycle;
@@ -10,7 +10,6 @@ mod fountain;
 mod heartbeats;
 mod item;
 mod ladder;
-mod lane;
 mod plain;
 mod ranking;
 mod reservations;
@@ -21,6 +20,8 @@ mod shards;
 mod shares;
 mod shortcuts;
 mod takeover;
+mod thin;
+mod track;
 mod turns;
 mod unit;
 mod urgency;
@@ -32,9 +33,9 @@ use fastrand::Rng;
 use self::demand::Terms;
 pub use self::fountain::{FountainShape, LONGEST_GAP_US, OnAir};
 use self::item::Item;
-use self::lane::{Lane, Site};
 use self::reservations::Reservation;
 use self::rides::Calm;
+use self::track::{Site, Track};
 use self::turns::{Bid, Turns};
 use super::fair::Flow;
 use super::{Allowance, Effects, LinkConfig, LinkId, Listeners, Traffic, View};
@@ -45,10 +46,10 @@ use crate::{Uptime, Version};
 /// A statement that has no symbols is followed no sooner than this, even if the beam has nothing else.
 const STATEMENT_US: u64 = 250_000;
 
-/// An item on the beam, with its lane and its place in the queue.
+/// An item on the beam, with its track and its place in the queue.
 struct Programme {
     item: Item,
-    lane: Lane,
+    track: Track,
     flow: Flow,
     rests_until: Uptime,
     sent_bytes: u64,
@@ -67,8 +68,8 @@ impl Programme {
     /// When it next has something to send.
     fn due_at(&self, allowed: Traffic, is_paid_for: impl Fn(&Self) -> bool) -> Option<Uptime> {
         match self.item.traffic >= allowed {
-            true if self.lane.goes_next() => Some(Uptime(0)),
-            is_allowed => (is_allowed && is_paid_for(self) && self.lane.is_ready()).then_some(self.rests_until),
+            true if self.track.goes_next() => Some(Uptime(0)),
+            is_allowed => (is_allowed && is_paid_for(self) && self.track.is_ready()).then_some(self.rests_until),
         }
     }
 }
@@ -118,9 +119,9 @@ impl Carousel {
     }
 
     pub fn minted(&mut self, id: PayloadId, subtree: &Arc<Subtree>) {
-        for Programme { item, lane, flow, is_opening, .. } in &mut self.programmes {
-            lane.minted(id, subtree);
-            // Lanes whose turns went by while they waited would all be due, and go in the same order in every pass.
+        for Programme { item, track, flow, is_opening, .. } in &mut self.programmes {
+            track.minted(id, subtree);
+            // Tracks whose turns went by while they waited would all be due, and go in the same order in every pass.
             if item.payload.is_some_and(|spec| spec.id == id) && std::mem::take(is_opening) {
                 *flow = self.turns.renewed(item.is_fast, *flow);
             }
@@ -153,19 +154,20 @@ impl Carousel {
         reservations::grant(&mut self.programmes, self.allowance, &config);
         let is_paid_for = reservations::judge(&self.programmes, self.allowance, config);
         let due = self.bids(|programme| programme.due_at(allowed, &is_paid_for).is_some_and(|at| at <= now));
-        let begun = due.iter().filter(|bid| self.programmes[bid.place].lane.goes_next());
+        let begun = due.iter().filter(|bid| self.programmes[bid.place].track.goes_next());
         let begun = begun.max_by_key(|bid| self.programmes[bid.place].item.precedence());
         let Some(bid) = begun.or_else(|| self.turns.next(&due)) else { return allowed };
-        *out = self.programmes[bid.place].lane.next_frame(view, effects).unwrap_or_default();
-        let is_carrier = self.programmes[bid.place].item.spare_bytes > 0;
-        if let Some(Programme { lane: Lane::Shards(shards), .. }) = self.programmes.iter_mut().find(|it| it.item.rides)
+        *out = self.programmes[bid.place].track.next_frame(view, effects).unwrap_or_default();
+        let is_carrier = self.programmes[bid.place].item.rider_bytes > 0;
+        if let Some(Programme { track: Track::Shards(shards), .. }) =
+            self.programmes.iter_mut().find(|it| it.item.rides)
             && self.calm.allows(&shards.offer, now)
             && is_carrier
         {
             shards.ride(out, config.mtu, effects.counters);
         }
-        let Programme { item, lane, flow, rests_until, sent_bytes, reservation, .. } = &mut self.programmes[bid.place];
-        if item.payload.is_none() && matches!(lane, Lane::Plain(_)) && !bid.is_in_cycle {
+        let Programme { item, track, flow, rests_until, sent_bytes, reservation, .. } = &mut self.programmes[bid.place];
+        if item.payload.is_none() && matches!(track, Track::Plain(_)) && !bid.is_in_cycle {
             *rests_until = now + STATEMENT_US / (item.before.len() as u64 + 1);
         }
         let cost_bytes = out.len() + config.frame_overhead;
@@ -177,13 +179,13 @@ impl Carousel {
     }
 
     fn bids(&self, is_due: impl Fn(&Programme) -> bool) -> Vec<Bid> {
-        let bid = |(place, Programme { item, lane, flow, .. }): (usize, &Programme)| Bid {
+        let bid = |(place, Programme { item, track, flow, .. }): (usize, &Programme)| Bid {
             place,
             flow: *flow,
             share: item.share,
             is_fast: item.is_fast,
-            is_in_cycle: lane.is_in_cycle(),
-            goes_next: lane.goes_next(),
+            is_in_cycle: track.is_in_cycle(),
+            goes_next: track.goes_next(),
         };
         self.programmes.iter().enumerate().filter(|(_, programme)| is_due(programme)).map(bid).collect()
     }
@@ -216,18 +218,18 @@ impl Carousel {
             let (all, urgent) = (self.bids(|_| true), self.bids(|it| it.item.traffic == Traffic::Urgent));
             let newest = urgent.iter().rev().max_by_key(|bid| self.programmes[bid.place].item.precedence());
             if let Some(bid) = newest.or_else(|| self.turns.next(&all)) {
-                let Programme { lane, flow, .. } = &mut self.programmes[bid.place];
-                // If its lane paid for this, the symbols would be last in every pass.
+                let Programme { track, flow, .. } = &mut self.programmes[bid.place];
+                // If its track paid for this, the symbols would be last in every pass.
                 let costs =
-                    lane.announce(effects.counters).into_iter().map(|len| len + self.site.config.frame_overhead);
+                    track.announce(effects.counters).into_iter().map(|len| len + self.site.config.frame_overhead);
                 flow.prolong(-(costs.sum::<usize>() as f64));
             }
             return;
         }
-        for Programme { item, lane, flow, .. } in &mut self.programmes {
+        for Programme { item, track, flow, .. } in &mut self.programmes {
             if item.traffic == Traffic::Urgent && !known.contains(&item.statement) {
                 known.push(item.statement.clone());
-                lane.announce(effects.counters);
+                track.announce(effects.counters);
                 *flow = Flow::default();
             }
         }
@@ -247,12 +249,12 @@ impl Carousel {
         let flow = kept.as_ref().filter(|kept| kept.item.is_fast == item.is_fast).map(|kept| kept.flow);
         let (rests_until, sent_bytes) = kept.as_ref().map_or((Uptime(0), 0), |it| (it.rests_until, it.sent_bytes));
         let was_opening = kept.as_ref().map_or(self.is_new, |kept| kept.is_opening);
-        let lane = Lane::new(&item, kept.map(|kept| kept.lane), &mut self.site, view, effects)?;
-        // A new lane starts at a random point, as if it had been on the beam for some time. Otherwise all that join together
+        let track = Track::new(&item, kept.map(|kept| kept.track), &mut self.site, view, effects)?;
+        // A new track starts at a random point, as if it had been on the beam for some time. Otherwise all that join together
         // would have a cycle each before any other had its next, and every pass of a satellite would begin alike.
-        let at_random = || self.turns.owing(item.is_fast, self.site.rng.f64() * lane.cycle_bytes() as f64);
+        let at_random = || self.turns.owing(item.is_fast, self.site.rng.f64() * track.cycle_bytes() as f64);
         let flow = flow.unwrap_or_else(at_random);
-        let is_opening = was_opening && !lane.is_ready();
-        Some(Programme { item, lane, flow, rests_until, sent_bytes, urgent, reservation, is_opening })
+        let is_opening = was_opening && !track.is_ready();
+        Some(Programme { item, track, flow, rests_until, sent_bytes, urgent, reservation, is_opening })
     }
 }

@@ -1,4 +1,4 @@
-//! The *plain* lane: whole statements, and a payload's [cycles](super::cycle) between them.
+//! The *plain* track: whole statements, and a payload's [cycles](super::cycle) between them.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -6,8 +6,8 @@ use std::sync::Arc;
 use super::cycle::{Audience, Rhythm};
 use super::heartbeats;
 use super::item::Item;
-use super::lane::Site;
 use super::rotation::Rotation;
+use super::track::Site;
 use crate::node::Counters;
 use crate::node::link::{Effects, View};
 use crate::payload::{PayloadId, Subtree};
@@ -39,7 +39,7 @@ impl Plain {
     ) -> Option<Self> {
         let statement_frames = wire::statement_frames(&item.statement, config.mtu)?.iter().map(Vec::len).collect();
         let statements: Vec<_> = item.before.iter().chain([&item.statement]).cloned().collect();
-        let mut lane = kept.unwrap_or_else(|| Self {
+        let mut track = kept.unwrap_or_else(|| Self {
             mtu: config.mtu,
             statements: Vec::new(),
             next_statement: rng.usize(..statements.len()),
@@ -48,20 +48,20 @@ impl Plain {
             frames: VecDeque::new(),
             statement_frames: 0,
         });
-        if lane.statements != statements {
-            (lane.statements, lane.cycles) = (statements, None);
+        if track.statements != statements {
+            (track.statements, track.cycles) = (statements, None);
         }
         if let Some(spec) = &item.payload {
-            let Item { need_bytes, share, is_tight, spare_bytes, .. } = *item;
-            let audience = Audience { need_bytes, share, is_tight, spare_bytes, statement_frames };
+            let Item { need_bytes, share, is_tight, is_awaited, rider_bytes, .. } = *item;
+            let audience = Audience { need_bytes, share, is_tight, is_awaited, rider_bytes, statement_frames };
             // Frames that have no room for a rider go without.
             let rhythm = Rhythm::choose(spec.geometry(), config, &audience)
-                .or_else(|| Rhythm::choose(spec.geometry(), config, &Audience { spare_bytes: 0, ..audience }))?;
-            let mut rotation = lane.symbols.map_or_else(|| Rotation::new(spec, *link, config, rng), |(kept, _)| kept);
+                .or_else(|| Rhythm::choose(spec.geometry(), config, &Audience { rider_bytes: 0, ..audience }))?;
+            let mut rotation = track.symbols.map_or_else(|| Rotation::new(spec, *link, config, rng), |(kept, _)| kept);
             rotation.refill(view.holdings.get(&spec.id)?, effects);
-            lane.symbols = Some((rotation, rhythm));
+            track.symbols = Some((rotation, rhythm));
         }
-        Some(lane)
+        Some(track)
     }
 
     pub fn is_ready(&self) -> bool {

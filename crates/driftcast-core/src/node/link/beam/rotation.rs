@@ -83,7 +83,10 @@ impl Rotation {
     ) {
         let Some(visit) = self.visits.front_mut() else { return };
         let Some(subtree) = visit.subtree.as_deref() else { return };
-        visit.next += self.origin.take().map_or(0, |origin| rhythm.align(origin % visit.leaves.len() as u32));
+        if let Some(origin) = self.origin.take() {
+            visit.next += rhythm.align(origin % visit.leaves.len() as u32);
+            visit.leaves.start = visit.next;
+        }
         let (mut is_open, mut has_statement) = (!frames.is_empty(), !frames.is_empty());
         let parts = rhythm.cycle(visit.next, &visit.leaves);
         // An anchor that straddles a high node may not fit, and then the rest of this visit is passed over.

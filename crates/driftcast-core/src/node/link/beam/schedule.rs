@@ -1,4 +1,4 @@
-//! Turns the [demand](super::demand) and its [shares](super::shares) into the list of a beam's lanes.
+//! Turns the [demand](super::demand) and its [shares](super::shares) into the list of a beam's tracks.
 
 use super::demand::{self, Demand, Terms};
 use super::heartbeats;
@@ -6,7 +6,7 @@ use super::item::Item;
 use super::shards::Offer;
 use super::unit::{Need, Waiting};
 use super::urgency::Urgency;
-use super::{rides, shares, takeover};
+use super::{rides, shares, takeover, thin};
 use crate::node::link::{LinkConfig, View};
 
 /// A need whose minimum share is this much of its item's share has no airtime to spare. The item is then cut for it, up
@@ -14,7 +14,7 @@ use crate::node::link::{LinkConfig, View};
 const TIGHT_PART: f64 = 0.6;
 const HOPELESS_SHARES: f64 = 3.0;
 const TIGHT_BYTES: u64 = 1200;
-/// The least share of a fast lane. With many of them, a short pass would bring only the start of each one's cycle.
+/// The least share of a fast track. With many of them, a short pass would bring only the start of each one's cycle.
 const FAST_SHARE: f64 = 0.1;
 /// Shards and plain symbols do not add up. So a capsule gains only if it can have this part of a revocation's share.
 const LEAST_CAPSULE_PART: f64 = 0.7;
@@ -23,6 +23,8 @@ const LEAST_CAPSULE_PART: f64 = 0.7;
 const SHORT_CAPSULE_PART: f64 = 0.8;
 /// Such a capsule is sent only if it holds twice the typical need, and this many steps of any size that it has.
 const CAPSULE_STEPS: u64 = 8;
+/// Shards are lost with their release. So in a busy stream, one must last this many times as long as most listeners need.
+const CAPSULE_LIFETIMES: f64 = 2.0;
 
 /// What to send, and its shares.
 pub fn schedule(view: View<'_>, config: &LinkConfig, terms: Terms<'_>) -> Vec<Item> {
@@ -38,10 +40,10 @@ pub fn schedule(view: View<'_>, config: &LinkConfig, terms: Terms<'_>) -> Vec<It
     let has_capsules = !terms.holds_back && !terms.listeners.are_plain;
     for Waiting { group, need, .. } in &waiting {
         let item = &mut items[need.item];
-        // Where the plain lane is quick enough, it keeps its share, since it also serves newcomers.
+        // Where the plain track is quick enough, it keeps its share, since it also serves newcomers.
         let is_scarce = need.ample_share(group) > 1.0;
         let capsule = (has_capsules && is_scarce)
-            .then(|| capsule(view, config, terms, item, need, min_shares[need.item]))
+            .then(|| capsule(view, config, terms, &urgency, item, need, min_shares[need.item]))
             .flatten();
         item.share -= capsule.as_ref().map_or(0.0, |capsule| capsule.share);
         item.is_fast = item.share >= FAST_SHARE;
@@ -55,6 +57,9 @@ pub fn schedule(view: View<'_>, config: &LinkConfig, terms: Terms<'_>) -> Vec<It
         }
     }
     rides::arrange(&mut items, view, config);
+    if has_capsules {
+        thin::relieve(&mut items, &units, view, config);
+    }
     items.extend(heartbeats);
     items
 }
@@ -65,14 +70,13 @@ fn capsule(
     view: View<'_>,
     config: &LinkConfig,
     terms: Terms<'_>,
+    urgency: &Urgency<'_>,
     plain: &Item,
     need: &Need,
     min_share: f64,
 ) -> Option<Item> {
-    let mut releases = view.catalog.classes.values().flat_map(|class| class.known_releases());
-    let release = releases.find(|release| !release.is_staged() && *release.statement() == plain.statement)?;
-    let is_newest_payload = release.payloads().next() == plain.payload.as_ref();
-    let offer = is_newest_payload.then(|| Offer::of(view, release, config))??;
+    let release = plain.release(view)?;
+    let offer = Offer::of(view, release, config)?;
     let is_short = offer.reach_bytes() < release.log_len();
     let most_part = if is_short { SHORT_CAPSULE_PART } else { 1.0 };
     let share = (most_part * plain.share).min(plain.share - min_share.max(need.min_share()));
@@ -82,9 +86,10 @@ fn capsule(
     // Newcomers would take several times as long, and the others gain under a second.
     let has_newcomers = release.opens_with_checkpoint && !terms.listeners.are_enrolled;
     let slows_newcomers = has_newcomers && offer.reach_bytes() < plain.payload?.len;
-    if !reaches || slows_newcomers || share < FAST_SHARE.max(LEAST_CAPSULE_PART * plain.share) {
+    let is_busy = need.bytes >= CAPSULE_STEPS * offer.largest_step_bytes;
+    let is_fleeting = is_busy && CAPSULE_LIFETIMES * need.airtime_s > share * urgency.lifetime_s(release);
+    if !reaches || is_fleeting || slows_newcomers || share < FAST_SHARE.max(LEAST_CAPSULE_PART * plain.share) {
         return None;
     }
-    let until_bytes = plain.until_bytes;
-    Some(Item { capsule: Some(offer), share, is_fast: true, until_bytes, ..Item::of(&plain.statement, plain.traffic) })
+    Some(plain.as_capsule(offer, share))
 }

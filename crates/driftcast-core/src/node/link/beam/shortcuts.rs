@@ -43,7 +43,7 @@ impl<'a> Shortcuts<'a> {
         self.past(cheap_bytes, |age_s| age_s < URGENT_S).map(|shortcut| (shortcut, Sequel::Dear)).collect()
     }
 
-    /// Those that are worth a lane, but need no minimum shares of their own.
+    /// Those that are worth a track, but need no minimum shares of their own.
     pub fn others(self) -> Vec<(&'a Release, Sequel)> {
         let others = self.past(0, move |age_s| self.urgency.weight(age_s) >= Some(SHORTCUT_WEIGHT));
         others.filter_map(|shortcut| Some((shortcut, self.sequel(shortcut)?))).collect()

@@ -1,5 +1,5 @@
 //! Decides whether a beam sends its [fountain](super::fountain), which then takes over the minimum shares of the changes
-//! that it carries. Their plain lanes get only what is left. `journal/beam-fountain.md` has the figures.
+//! that it carries. Their plain tracks get only what is left. `journal/beam-fountain.md` has the figures.
 
 use std::collections::BTreeSet;
 
@@ -46,8 +46,9 @@ pub fn min_shares(
     }
     let item = Item { is_fast: true, ..Item::of(takeover.on_air.description.statement(), Traffic::Ordinary) };
     let min_shares = takeover.min_shares(ranking::all_fit(&demand.units, demand.items.len()));
-    // Its changes need no haste in their own lanes.
-    let served = takeover.served.iter().map(|it| Unit::of(Group { lack: Lack::Backlog, ..it.group }, it.need));
+    // Few listeners need its changes in their own tracks.
+    let few = |group| Group { lack: Lack::Backlog, is_typical: false, ..group };
+    let served = takeover.served.iter().map(|it| Unit::of(few(it.group), it.need));
     demand.units = served.chain(takeover.unserved).collect();
     demand.items.push(item);
     min_shares
@@ -103,7 +104,7 @@ struct Takeover<'a> {
     waiting: &'a [Waiting],
     /// What the pressing revocations keep whose listeners lack more than it has.
     kept: f64,
-    /// The fountain's rank. It has a claim beside a revocation that it lacks, if it has more of them than lanes could bring.
+    /// The fountain's rank. It has a claim beside a revocation that it lacks, if it has more of them than tracks could bring.
     rank: Rank,
     /// The fountain's place, which is after all other items.
     place: usize,
@@ -126,24 +127,24 @@ impl<'a> Takeover<'a> {
             && on_air.description.symbol_size <= shape.symbol_size;
         // The age of the release, if the fountain has all that is needed of it.
         let serves = |need: &Need| {
-            let &Carried { age_s, entry, .. } = releases.iter().find(|it| it.item == Some(need.item))?;
-            let is_in_next_edition = age_s <= LONGEST_GAP_US as f64 / 1e6;
+            let &Carried { release, age_s, entry, .. } = releases.iter().find(|it| it.item == Some(need.item))?;
+            let is_in_next_edition = age_s <= LONGEST_GAP_US as f64 / 1e6 && !release.is_small;
             let bytes = entry.map(Entry::ending_bytes).or(is_in_next_edition.then_some(shape.most_ending_bytes()))?;
             (need.bytes <= bytes).then_some(age_s)
         };
         let is_served = |unit: &&Unit| unit.needs.iter().all(|need| serves(need).is_some());
         let news_fit = ranking::all_fit(units.iter().filter(|it| it.is_news() && it.fits()), items.len());
-        // A revocation that the fountain lacks may leave it next to nothing, so the others then keep their own lanes.
+        // A revocation that the fountain lacks may leave it next to nothing, so the others then keep their own tracks.
         let has_rival = units
             .iter()
             .any(|it| it.group.has_claim() && it.group.is_typical && !is_roots(it, items) && !is_served(&it));
-        let keeps_lanes =
+        let keeps_tracks =
             has_rival && ranking::claims_fit(&Vec::from_iter(units.iter().filter(is_served).cloned()), items.len());
         let (mut served, mut unserved) = (Vec::new(), Vec::new());
         for unit @ &Unit { group, airtime_s, .. } in units {
             let mut needs = Vec::new();
             for &need in &unit.needs {
-                match serves(&need).filter(|_| !(keeps_lanes && group.has_claim())) {
+                match serves(&need).filter(|_| !(keeps_tracks && group.has_claim())) {
                     Some(age_s) => served.push(Served { group, need, age_s }),
                     None => needs.push(need),
                 }
@@ -153,7 +154,8 @@ impl<'a> Takeover<'a> {
         }
         let claims = served.iter().filter(|it| has_rival && it.group.has_claim());
         let rank = claims.map(|it| it.group.rank).fold(Rank::Routine, Rank::min);
-        let kept = ranking::kept_share(waiting.iter().filter(|it| it.need.bytes > 0 && serves(&it.need).is_none()));
+        let has_entry = |need: &Need| releases.iter().any(|it| it.item == Some(need.item) && it.entry.is_some());
+        let kept = ranking::kept_share(waiting.iter().filter(|it| has_entry(&it.need) && serves(&it.need).is_none()));
         let place = items.len();
         suits.then_some(Self { on_air, config, urgency, releases, served, unserved, waiting, kept, rank, place })
     }
@@ -188,14 +190,14 @@ impl<'a> Takeover<'a> {
         };
         let mut min_shares = with(&own, &is_promised);
         let limit = if goes_first { MOST_WITH_HASTE } else { MOST_BESIDE_URGENT };
-        // What the promised minimum shares leave goes to haste, and then to the lanes of revocations.
+        // What the promised minimum shares leave goes to haste, and then to the tracks of revocations.
         if goes_first {
             let hastes = HASTES.map(|(age_s, haste)| haste * self.airtime_s(Lacked { age_s, ..LATEST }));
             let haste = self.need(hastes.into_iter().fold(0.0, f64::max)).min_share();
             raise(&mut min_shares, &[(self.place, haste.min(1.0 - self.kept))].into(), limit);
         }
-        let lanes = self.waiting.iter().map(|it| (it.need.item, it.group.weight * it.need.quick_share()));
-        raise(&mut min_shares, &lanes.collect(), limit);
+        let tracks = self.waiting.iter().map(|it| (it.need.item, it.group.weight * it.need.quick_share()));
+        raise(&mut min_shares, &tracks.collect(), limit);
         raise(&mut min_shares, &all.iter().copied().enumerate().collect(), all.iter().sum());
         min_shares
     }
@@ -206,7 +208,7 @@ impl<'a> Takeover<'a> {
         BTreeSet::from_iter(minutes).len()
     }
 
-    /// In a *rush*, changes come fast, and their lanes would overfill the beam once they had reached every class.
+    /// In a *rush*, changes come fast, and their tracks would overfill the beam once they had reached every class.
     /// Trucks would be too far behind by then. A long one outlasts its changes, so that they can catch up.
     fn is_rush(&self) -> bool {
         let is_fast = |age_s: f64| self.busy_minutes(age_s) as f64 >= LEAST_ENTRIES as f64 * (age_s / RECENT_S).sqrt();

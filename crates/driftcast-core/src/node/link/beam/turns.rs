@@ -1,12 +1,12 @@
-//! Decides which lane gives the next frame.
+//! Decides which track gives the next frame.
 //!
-//! A *fast* lane takes its turns by the frame, so that its listeners never wait for a whole cycle of another. The rest
+//! A *fast* track takes its turns by the frame, so that its listeners never wait for a whole cycle of another. The rest
 //! take theirs by the cycle, in the frames that the fast ones leave. A listener who stays for only a minute thus hears
-//! whole cycles of a thin lane, and many thin lanes that fall due together hold up no fast one.
+//! whole cycles of a thin track, and many thin tracks that fall due together hold up no fast one.
 
 use crate::node::link::fair::{FairQueue, Flow};
 
-/// A lane that has a frame to give.
+/// A track that has a frame to give.
 pub struct Bid {
     pub place: usize,
     pub flow: Flow,
@@ -18,19 +18,19 @@ pub struct Bid {
 
 #[derive(Default)]
 pub struct Turns {
-    /// The queue of the fast lanes, in which the slow ones are one flow.
+    /// The queue of the fast tracks, in which the slow ones are one flow.
     fast_queue: FairQueue,
     slow_flow: Flow,
     slow_queue: FairQueue,
 }
 
 impl Turns {
-    /// The flow of a new lane. A slow one waits as if it had just sent `cost`.
+    /// The flow of a new track. A slow one waits as if it had just sent `cost`.
     pub fn owing(&self, is_fast: bool, cost: f64) -> Flow {
         if is_fast { Flow::default() } else { self.slow_queue.owing(cost) }
     }
 
-    /// The flow of a lane that could take no turn until now. A slow one still has all of its wait before it.
+    /// The flow of a track that could take no turn until now. A slow one still has all of its wait before it.
     pub fn renewed(&self, is_fast: bool, flow: Flow) -> Flow {
         if is_fast { flow } else { self.slow_queue.renewed(flow) }
     }
@@ -42,7 +42,7 @@ impl Turns {
         self.fast_queue.next(entries(true).chain(slow.map(|bid| (bid, self.slow_flow, slow_share(bids)))))
     }
 
-    /// Notes that one of `bids` has sent a frame, and returns its lane's new flow.
+    /// Notes that one of `bids` has sent a frame, and returns its track's new flow.
     pub fn charge(&mut self, bids: &[Bid], sent: &Bid, cost: f64) -> Flow {
         let charge = |queue: &mut FairQueue, flow: &mut Flow, share, is_same_turn| {
             if is_same_turn { flow.prolong(cost) } else { queue.charge(flow, share, cost) }

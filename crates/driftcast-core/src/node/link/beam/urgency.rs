@@ -3,9 +3,9 @@
 //! Ages count up to the newest heartbeat, so that a schedule depends neither on this device's clock nor on any other date.
 
 use super::unit::PROMISE_S;
-use crate::Timestamp;
 use crate::node::catalog::Catalog;
 use crate::statement::{Release, Statement};
+use crate::{Timestamp, Version};
 
 pub const HOUR_S: f64 = 3600.0;
 /// A release is [news](super::unit::Lack::News) for this long.
@@ -22,14 +22,24 @@ pub struct Urgency<'a> {
     catalog: &'a Catalog,
     /// The age of the newest revocation or young root.
     newest_s: f64,
+    /// The age of the one before that, as far as it is known.
+    previous_s: f64,
 }
 
 impl<'a> Urgency<'a> {
     pub fn new(catalog: &'a Catalog, releases: impl Iterator<Item = &'a Release>) -> Self {
-        let ages = Self { catalog, newest_s: f64::INFINITY };
+        let ages = Self { catalog, newest_s: f64::INFINITY, previous_s: f64::INFINITY };
         let roots_s = ages.roots().map(|(_, age_s)| age_s).filter(|age_s| *age_s < URGENT_S);
-        let newest_s = releases.map(|it| ages.urgent_age_s(it)).chain(roots_s).fold(f64::INFINITY, f64::min);
-        Self { catalog, newest_s }
+        // The release that a revocation replaced may have been one too.
+        let with_parent = |it: &Release| {
+            let age_s = ages.urgent_age_s(it);
+            [age_s, age_s + if it.is_urgent_decision() { gap_s(it) } else { f64::INFINITY }]
+        };
+        let mut all_s = Vec::from_iter(releases.flat_map(with_parent).chain(roots_s));
+        all_s.sort_by(f64::total_cmp);
+        all_s.dedup();
+        let [newest_s, previous_s] = [0, 1].map(|place| all_s.get(place).copied().unwrap_or(f64::INFINITY));
+        Self { catalog, newest_s, previous_s }
     }
 
     /// The most of the beam that revocations take.
@@ -52,6 +62,12 @@ impl<'a> Urgency<'a> {
         self.newest_s < PROMISE_S
     }
 
+    /// Whether there is a young revocation that came ten minutes or more after the one before had ceased to be young. So
+    /// this is false for at least half of the time.
+    pub fn has_lone_revocation(&self) -> bool {
+        self.has_young_revocation() && self.previous_s - self.newest_s >= 2.0 * PROMISE_S
+    }
+
     /// Whether a revocation or root of this age is the newest, or within its promised time.
     pub fn is_pressing(&self, age_s: f64) -> bool {
         age_s < PROMISE_S || (age_s.is_finite() && age_s <= self.newest_s)
@@ -61,9 +77,20 @@ impl<'a> Urgency<'a> {
         self.signed_age_s(release, release.issued)
     }
 
+    /// How long a release may be expected to stay the newest: as long as it has so far, or as the one before it did.
+    pub fn lifetime_s(&self, release: &Release) -> f64 {
+        self.release_age_s(release).max(gap_s(release))
+    }
+
     /// It is infinite if the release has no urgent version.
     pub fn urgent_age_s(&self, release: &Release) -> f64 {
         release.urgent_at().map_or(f64::INFINITY, |at| self.signed_age_s(release, at))
+    }
+
+    /// The age of the newest revocation that a listener can read only with the key class.
+    pub fn secret_age_s(&self) -> f64 {
+        let newest = self.catalog.classes.values().flat_map(|class| &class.newest);
+        newest.filter(|it| it.generation().is_some()).map(|it| self.urgent_age_s(it)).fold(f64::INFINITY, f64::min)
     }
 
     /// The roots after the first, oldest first, each with its age.
@@ -84,4 +111,12 @@ impl<'a> Urgency<'a> {
     fn signed_age_s(&self, release: &Release, time: Timestamp) -> f64 {
         (self.age_s(time) - self.catalog.delegates.lag_ms(release, &self.catalog.trust) as f64 / 1e3).max(0.0)
     }
+}
+
+/// How long before a release's decision the one that it replaces was made. It is infinite if the release names none.
+fn gap_s(release: &Release) -> f64 {
+    let time_ms = |version: Version| Timestamp(version.counter()).unix_ms();
+    let parents = release.lineage.replaces.iter().flatten();
+    let gaps_ms = parents.map(|parent| (time_ms(release.decision()) - time_ms(parent.version)).max(0));
+    gaps_ms.min().map_or(f64::INFINITY, |gap_ms| gap_ms as f64 / 1e3)
 }

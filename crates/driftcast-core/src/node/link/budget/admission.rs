@@ -10,7 +10,7 @@ pub enum Verdict {
     Symbols,
     /// It is too long, but a request for no symbols may draw a [shortcut](shortcuts) that is not.
     Shortcut,
-    /// It is ordinary and long, and the rest of the general bucket is kept for short ones.
+    /// It is long, and the rest of the general bucket is kept for short ones.
     AfterRefill,
     Nothing,
 }
@@ -36,7 +36,7 @@ impl<'a> Admission<'a> {
     }
 
     pub fn judge(&self, (wanted, partial): Needy<'_>) -> Verdict {
-        let Allowance { ordinary_bytes, long_bytes, .. } = self.allowance;
+        let Allowance { ordinary_bytes, long_bytes, urgent_bytes, kept_bytes, .. } = self.allowance;
         if !wanted.urgent {
             return match wanted.taken || self.relays_all {
                 true if long_bytes == 0 && ordinary_bytes > 0 && partial.needed_bytes() > ordinary_bytes => {
@@ -49,7 +49,11 @@ impl<'a> Admission<'a> {
         // The device's own next revocation needs the reserve, whatever the link relays.
         if wanted.taken || (self.relays_all && ordinary_bytes > 0) || partial.needed_bytes() <= self.most_relayed_bytes
         {
-            Verdict::Symbols
+            let is_paced = ordinary_bytes > 0 && kept_bytes == urgent_bytes && partial.needed_bytes() > urgent_bytes;
+            match is_paced && !shortcuts::is_of_routine_release(self.view, wanted.id) {
+                true => Verdict::AfterRefill,
+                false => Verdict::Symbols,
+            }
         } else if shortcuts::is_of_routine_release(self.view, wanted.id) {
             Verdict::Shortcut
         } else {

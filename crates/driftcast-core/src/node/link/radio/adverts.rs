@@ -220,6 +220,10 @@ impl Adverts {
                 advert.skipped = if is_passer { view.skipped_on(&page) } else { 0 };
                 (advert.rejected, advert.inventory) = (view.rejected_on(&page), Some(page));
             }
+            // A shortcut is only for others, so neither a spent budget nor a battery pays for it.
+            if detail == Detail::Usual && !timers.is_on_battery {
+                advert.sought = advert::sought(view.catalog);
+            }
             self.is_shown = false;
             self.timer.fire(now, limits(timers));
             self.repeat(now, timers);
@@ -232,7 +236,8 @@ impl Adverts {
             // The inventory saves a round trip when somebody comes, but a slow link cannot spare the airtime.
             if timing.lone_gap_us(out.len()) > timing.beacon_us && detail != Detail::Page {
                 out.clear();
-                Advert { inventory: None, rejected: 0, stages: Default::default(), skipped: 0, ..advert }.write(out);
+                let (inventory, rejected, stages, sought, skipped) = Default::default();
+                Advert { inventory, rejected, stages, sought, skipped, ..advert }.write(out);
             }
             let least_us = if timers.is_on_battery { BATTERY_BEACON_US } else { 0 };
             self.beacon_gap_us = timing.lone_gap_us(out.len()).max(least_us);

@@ -47,7 +47,7 @@ use crate::Uptime;
 use crate::node::agenda::News;
 use crate::statement::{Kind, Release, Statement};
 use crate::wire::slice::{Slice, write_chopped};
-use crate::wire::{self, Advert, Priority, Request};
+use crate::wire::{self, Advert, ClassFilter, Priority, Request};
 
 /// A device that has come into company needs this many rounds to tell whether the link is quiet.
 const LISTENED_ROUNDS: u64 = 2;
@@ -296,6 +296,8 @@ impl Shared {
         let holds_back = cx.allowance.upkeep_bytes.is_some();
         if holds_back {
             self.answers.ration(cx, &timing, heard, &mut lacked);
+        } else if heard.sought != ClassFilter::NONE && !self.frame.differs {
+            lacked.extend(advert::revocations(cx.view.catalog, heard.sought).map(Release::statement));
         }
         self.outbox.statements.owe_all(now, as_of, (heard, &lacked), &mut self.timers, cx.effects.counters);
         self.timers.equals.watch(now, governor::LONGEST_GAP_US, self.outbox.statements.due_at(true).is_some());

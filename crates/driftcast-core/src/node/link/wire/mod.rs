@@ -6,6 +6,7 @@
 mod drawing;
 mod editions;
 mod needs;
+mod nonces;
 mod pace;
 mod pages;
 mod portion;
@@ -23,6 +24,7 @@ use rustc_hash::FxHasher;
 use self::drawing::Drawing;
 use self::editions::Editions;
 pub use self::editions::SUBSCRIPTION_US;
+use self::nonces::NonceFrames;
 use self::pace::Pace;
 use self::pages::Pages;
 use self::portion::Portion;
@@ -39,7 +41,7 @@ use super::{Allowance, Context, LinkConfig, LinkId, Path, Quiet, Traffic, View, 
 use crate::node::agenda::News;
 use crate::payload::PayloadId;
 use crate::statement::{Kind, Statement};
-use crate::wire::{Advert, ClassFilter, PeerState, Priority, Request, Synopsis};
+use crate::wire::{Advert, ClassFilter, PeerState, Priority, Request, SEAL_BYTES, Synopsis};
 use crate::{ClassId, Uptime, Version};
 
 /// After this many unanswered reports the inventory is left out, since a peer that cannot answer may still pay for them.
@@ -55,6 +57,7 @@ pub struct Peer {
     pub timers: Timers,
     pub outbox: Outbox,
     pub editions: Editions,
+    pub nonces: NonceFrames,
     pub drawing: Drawing,
     pub quiet: Quiet,
     /// See [`Node::relay_all`](crate::node::Node::relay_all).
@@ -143,6 +146,7 @@ impl Peer {
             timers: Timers::new(Timing::new(config, Path::default()), rng),
             outbox: Outbox::new(link, origins),
             editions: Editions::default(),
+            nonces: NonceFrames::default(),
             drawing: Drawing::default(),
             quiet: Quiet::default(),
             config,
@@ -423,6 +427,7 @@ impl Peer {
         for statement in news.statements.iter().filter(|_| !is_from_peer) {
             self.push(cx, statement, has_urgent_news, news.has_objections);
         }
+        self.nonces.on_change(cx, self.outbox.streams.link(), news, self.ceiling().mtu - SEAL_BYTES);
         let (had_need, old_best, was_seeking) = (self.need.is_some(), self.best, self.is_seeking());
         self.review_needs(cx);
         self.give_sought(cx);
@@ -465,7 +470,9 @@ impl Peer {
         let is_left_to_driver = self.quiet.heartbeats && head.kind == Kind::Heartbeat;
         let is_admitted =
             (!self.is_held() && !is_left_to_driver) || (is_pressing && !is_routine && self.is_covered(&head));
-        if (is_admitted || is_awaited(self.synopsis(), statement)) && (is_objection || !self.is_silent()) {
+        let may_answer = head.kind == Kind::Heartbeat && self.nonces.is_asked(cx.now);
+        if (is_admitted || may_answer || is_awaited(self.synopsis(), statement)) && (is_objection || !self.is_silent())
+        {
             let times = if is_pressing { u8::MAX } else { 1 };
             self.outbox.statements.push(cx.now, statement, times, &mut self.timers, cx.effects.counters);
             if is_objection {
@@ -509,11 +516,24 @@ impl Peer {
         self.is_excused || self.echoed_to + 2 * self.timers.timing.slot_us >= at
     }
 
+    fn owes_nonce(&self, allowance: Allowance) -> bool {
+        !self.nonces.frame.is_empty() && self.timers.timing.permits_report(allowance)
+    }
+
     pub fn send_at(&self, allowance: Allowance) -> Option<Uptime> {
         let report_at = self.next_report(allowance).map(|(at, _)| at);
         let outbox_at = self.outbox.send_at(&self.timers.timing, allowance, ungoverned);
         let edition_at = self.editions.send_at(&self.config, allowance);
-        [report_at, outbox_at, edition_at, self.drawing.send_at(allowance)].into_iter().flatten().min()
+        [
+            report_at,
+            outbox_at,
+            edition_at,
+            self.owes_nonce(allowance).then_some(Uptime(0)),
+            self.drawing.send_at(allowance),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     pub fn poll(&mut self, cx: &mut Context<'_>, out: &mut Vec<u8>) -> Traffic {
@@ -538,6 +558,10 @@ impl Peer {
                 traffic
             }
             (Next::Report, Some((_, reason))) => self.write_report(cx, reason, out),
+            _ if self.owes_nonce(cx.allowance) => {
+                out.append(&mut self.nonces.frame);
+                Traffic::Ordinary
+            }
             _ if has_edition_due => {
                 self.editions.write(cx, self.ceiling().mtu, out);
                 Traffic::Ordinary

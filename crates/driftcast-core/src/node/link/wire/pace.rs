@@ -82,11 +82,11 @@ impl Pace {
     }
 
     /// The pause between tries in haste for a peer that was last `heard_at` that time, while those are quicker than probes.
-    /// They stop once a third of the ordinary bytes are spent, so no number of silent peers holds up a download.
+    /// They stop once long payloads have little left, so no number of silent peers holds up a download.
     pub fn hasty_pause_us(&self, allowance: Allowance, heard_at: Uptime) -> Option<u64> {
         let pause_us = (self.tried_bytes as u64 * HASTE_PARTS * HASTE_US).checked_div(allowance.ordinary_bytes)?;
         let is_quicker = allowance.probe_gap_us(self.tried_bytes).is_none_or(|gap_us| pause_us < gap_us);
-        let is_spare = allowance.long_bytes >= allowance.ordinary_bytes / 2;
+        let is_spare = allowance.long_bytes >= allowance.ordinary_bytes / 3;
         (is_quicker && is_spare && self.tried_at.since(heard_at) < HASTE_US).then_some(pause_us.max(HASTY_PAUSE_US))
     }
 

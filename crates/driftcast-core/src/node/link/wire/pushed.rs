@@ -12,7 +12,8 @@ impl Peer {
 
     /// Whether the wire has nothing to give its peer, which waits for nothing.
     pub fn is_idle(&self, now: Uptime) -> bool {
-        let awaits_heartbeat = self.synopsis().is_some_and(|theirs| theirs.awaits_heartbeat);
+        let awaits_heartbeat =
+            self.synopsis().is_some_and(|theirs| theirs.awaits_heartbeat) || self.nonces.is_asked(now);
         // A quiet peer does not always say that its last request was met, and one that needs more asks again.
         let has_lapsed = self.theirs.is_some_and(|(_, at)| now.since(at) > 4 * self.timers.timing.patience_us());
         let is_asked = self.is_asked && (!has_lapsed || self.need.is_some());

@@ -95,6 +95,7 @@ pub(crate) fn get(
     if standing::is_list(&ledger, class) {
         return Err(ListRefusal::NO_FILE.of(class));
     }
+    ledger.own(class).iter().try_for_each(|(_, own)| crate::secrets::check_readable(machine, own))?;
     let shelf = Shelf::open(&machine.stores, &ledger.trust, class, ledger.own(class).map(|(entry, _)| entry))?;
     let release = match named {
         None => present(&ledger, class, now)?,
@@ -127,7 +128,7 @@ fn present<'a>(ledger: &'a Ledger, class: &ClassName, now: Timestamp) -> std::re
 }
 
 /// The decisions that a publication would replace: the class's present one, and then its rivals in a conflict.
-fn sides<'a>(ledger: &'a Ledger, class: &ClassName) -> Vec<&'a Mark> {
+pub(crate) fn sides<'a>(ledger: &'a Ledger, class: &ClassName) -> Vec<&'a Mark> {
     let Some(verdict) = ledger.classes.get(class) else { return Vec::new() };
     let rivals = verdict.outcome.rivals().into_iter().filter(|rival| rival.id() != verdict.newest.0.id());
     [&verdict.newest.0].into_iter().chain(rivals).collect()

@@ -4,9 +4,7 @@
 //! it replaces all data, and its own goes only for another without roots. So a class keeps to one of the two kinds. No flag
 //! waives these refusals, since no device could make up for them.
 
-mod archive;
-
-pub use archive::{Archive, GZIP_START, MAX_DATA_NAMES};
+pub use driftcast_archive::opa::{Archive, GZIP_START, MAX_DATA_NAMES};
 use driftcast_format::statement::{MAX_EMPTY_BUNDLE_BYTES, OpaClass, Release};
 use driftcast_format::{Bytes, ClassName};
 

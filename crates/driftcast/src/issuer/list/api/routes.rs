@@ -38,12 +38,24 @@ pub(in crate::issuer::list) struct Receipt {
     pub still_listed: Vec<Id>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub warning: Option<String>,
+    /// Only a command waits for the release.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub version: Option<u64>,
 }
 
 impl Receipt {
     pub fn new(list: &ClassName, seen: &Seen, pace: Pace) -> Self {
         let (list, state) = (list.clone(), seen.to_tag(list));
-        Self { list, state, pace, over_quota: false, only_here: false, still_listed: Vec::new(), warning: None }
+        Self {
+            list,
+            state,
+            pace,
+            over_quota: false,
+            only_here: false,
+            still_listed: Vec::new(),
+            warning: None,
+            version: None,
+        }
     }
 }
 
@@ -213,7 +225,7 @@ fn state_of(head: &Parts, list: &ClassName) -> Outcome<Seen> {
 async fn known_state(keeper: &Arc<Keeper>, seen: Seen) -> Outcome<Seen> {
     let catching_up = keeper.clone();
     let is_alone = blocking(move || catching_up.catch_up()).await?;
-    let advice = "this machine lacks some changes of that state; read the list's state again";
+    let advice = "this machine's log does not agree with that state; read the list's state again";
     let status = if is_alone { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::CONFLICT };
     keeper.list.has_seen(&seen).then_some(seen).ok_or_else(|| Refusal(status, advice.into()))
 }

@@ -22,6 +22,9 @@ use crate::link::seal::Seal;
 const BATCH_US: u64 = 2_000;
 /// One ask is answered with at most what that rate carries in this time, or else a first window. The rest counts as lost.
 const ERRAND: (u64, u64) = (200_000, 16_000);
+/// An urgent push is given so many bytes for each that passes it: of an ordinary answer, and of an urgent one. So a stream of
+/// revocations stops no transfer, and bundles slow a push by a sixteenth at most.
+const PUSHED_TIMES: [usize; 2] = [15, 1];
 /// A desk sends this many batches before it looks at its socket again.
 const BATCHES: usize = 8;
 /// A guest waits this long for a subtree to be minted, and at least this long for a payload that the gateway is fetching.
@@ -61,9 +64,9 @@ pub struct Counter {
     shared: Arc<Shared>,
     guests: RandomState,
     queue: Queue<Errand>,
-    /// The ask whose answer has begun, and whether that is for a short revocation.
+    /// The ask whose answer has begun, and whether that is urgent.
     current: Option<(Errand, bool)>,
-    /// While a push is due, asks take every other turn. Beside an urgent one, only those for short revocations do.
+    /// While a push is due, asks take every other turn.
     has_yielded: bool,
     asked_at: Option<Uptime>,
     batch: Batch,
@@ -131,7 +134,10 @@ impl Counter {
             self.queue.push(now, claim, Errand { customer, tag, first, runs })
         };
         match (bytes > 0).then(&mut queue)? {
-            Err(Refusal::Wait(pause_us)) => Some(wait(tag, first, pause_us + if ware.is_whole { 0 } else { FETCH_US })),
+            Err(Refusal::Wait(pause_us)) => {
+                Some(wait(tag, first, pause_us + if ware.is_whole { 0 } else { FETCH_US }, false))
+            }
+            Err(Refusal::Busy(pause_us)) => Some(wait(tag, first, pause_us, true)),
             Ok(()) | Err(Refusal::Ignore) => None,
         }
     }
@@ -151,14 +157,10 @@ impl Counter {
     pub fn due_at(&self, now: Uptime) -> Option<Uptime> {
         let served_at = (self.current.is_some() || !self.queue.is_empty()).then(|| {
             let sweeps = locked(&self.shared.sweeps);
-            (self.is_pressing() || !sweeps.is_urgent_due(now)).then(|| sweeps.pacer.free_at())
+            (!sweeps.has_precedence(now)).then(|| sweeps.pacer.free_at())
         });
         let said_at = (self.outbox.wire_bytes > 0).then_some(now);
         [served_at.flatten(), said_at, self.queue.check_at()].into_iter().flatten().min()
-    }
-
-    fn is_pressing(&self) -> bool {
-        self.queue.is_pressing() || self.current.as_ref().is_some_and(|(_, is_pressing)| *is_pressing)
     }
 
     /// The next frames of symbols and their guest, if the rate allows them and no urgent push comes first. It may also add
@@ -166,31 +168,33 @@ impl Counter {
     pub fn fill(&mut self, now: Uptime) -> Option<(Target, &Batch)> {
         for (Errand { customer, tag, first, .. }, pause_us) in self.queue.take_late(now) {
             let mut frame = Vec::new();
-            wait(tag, first, pause_us).write(&mut frame);
+            wait(tag, first, pause_us, false).write(&mut frame);
             self.say(customer, &frame);
         }
         if self.current.is_none() && self.queue.is_empty() {
             return None;
         }
-        let (free_at, is_urgent_due, is_push_due) = {
+        let (may_go, is_urgent_due, is_push_due) = {
             let sweeps = locked(&self.shared.sweeps);
-            (sweeps.pacer.free_at(), sweeps.is_urgent_due(now), sweeps.due_at().is_some_and(|at| at <= now))
+            let may_go = sweeps.pacer.free_at() <= now && !sweeps.has_precedence(now);
+            (may_go, sweeps.is_urgent_due(now), sweeps.due_at().is_some_and(|at| at <= now))
         };
-        let may_go = free_at <= now && (!is_urgent_due || self.is_pressing());
         if !may_go || (is_push_due && !std::mem::replace(&mut self.has_yielded, true)) {
             return None;
         }
         self.has_yielded = false;
-        let is_pressing = self.queue.is_pressing();
-        // The rest of a long answer that is passed over counts as lost.
-        let current = self.current.take().filter(|(_, was_pressing)| *was_pressing || !is_urgent_due);
-        let (mut errand, is_pressing) = current.or_else(|| Some((self.queue.pop()?, is_pressing)))?;
+        let is_urgent = self.queue.is_urgent_next();
+        // The rest of an ordinary answer that is passed over counts as lost.
+        let current = self.current.take().filter(|(_, was_urgent)| *was_urgent || !(is_urgent && is_urgent_due));
+        let (mut errand, is_urgent) = current.or_else(|| Some((self.queue.pop()?, is_urgent)))?;
         // Links keep a little of the rate.
         let (rate_bps, target) = (self.shared.config.rate_bps / 16 * 15, errand.customer.target);
         let most_bytes = (rate_bps / 8_000 * (BATCH_US / 1_000)).try_into().unwrap_or(usize::MAX);
         self.batch.fill(&mut errand.runs, errand.customer.mtu.into(), most_bytes);
-        self.current = (!errand.runs.is_empty()).then_some((errand, is_pressing));
-        locked(&self.shared.sweeps).pacer.spend(now, wire_bytes(&self.batch, target), rate_bps);
+        self.current = (!errand.runs.is_empty()).then_some((errand, is_urgent));
+        let (bytes, mut sweeps) = (wire_bytes(&self.batch, target), locked(&self.shared.sweeps));
+        sweeps.pacer.spend(now, bytes, rate_bps);
+        sweeps.owed_bytes += if is_urgent_due { bytes * PUSHED_TIMES[usize::from(is_urgent)] } else { 0 };
         Some((target, &self.batch))
     }
 
@@ -227,8 +231,8 @@ fn wire_bytes(batch: &Batch, (to, _): Target) -> usize {
     batch.bytes.len() + batch.frames().len() * datagram::overhead_bytes(to)
 }
 
-fn wait(tag: Tag, first: u32, pause_us: u64) -> Draw {
-    Draw::Wait { tag, first, pause_ms: pause_us.div_ceil(1_000).try_into().unwrap_or(u16::MAX) }
+fn wait(tag: Tag, first: u32, pause_us: u64, is_busy: bool) -> Draw {
+    Draw::Wait { tag, first, pause_ms: pause_us.div_ceil(1_000).try_into().unwrap_or(u16::MAX), is_busy }
 }
 
 /// The runs of an ask, cut to the stocked leaves of their subtrees and to so many symbols in all.

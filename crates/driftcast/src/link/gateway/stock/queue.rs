@@ -8,9 +8,8 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use driftcast_core::Uptime;
 use driftcast_core::pace::Pacer;
+use driftcast_core::wire::draw::Ask;
 
-/// A transfer with no more than this left is *brief*, and need not wait for long ones to finish.
-const BRIEF_BYTES: u64 = 128_000;
 /// The shares of the four classes: long, brief, urgent and long, urgent and brief.
 const WEIGHTS: [u64; 4] = [1, 2, 4, 16];
 const PRESSING: usize = 3;
@@ -28,7 +27,7 @@ const START_BURST_US: u64 = 100_000;
 const MOST_RATE_BPS: u64 = 16_000_000_000;
 /// A guest that is put off comes back after at least this long, and at most: for what is ordinary, and what is urgent.
 const LEAST_PAUSE_US: u64 = 100_000;
-const LONGEST_PAUSE_US: [u64; 2] = [20_000_000, 8_000_000];
+const LONGEST_PAUSE_US: [u64; 2] = [50_000_000, 8_000_000];
 /// A guest's clock may run this much faster than the gateway's.
 const EARLY_US: u64 = 50_000;
 /// A guest that has been let in may draw half as much again as it said it lacked, plus the first of these, and at most the
@@ -59,6 +58,8 @@ pub struct Claim {
 pub enum Refusal {
     /// Its guest is told to wait for so many microseconds.
     Wait(u64),
+    /// The same, because it has no turn. It need not ask for other payloads of that class either.
+    Busy(u64),
     Ignore,
 }
 
@@ -75,7 +76,7 @@ struct Tab {
 }
 
 /// A virtual time, and a number that no other ask has.
-type Place = (u64, u64);
+type QueueKey = (u64, u64);
 
 #[derive(Default)]
 struct Gate {
@@ -83,14 +84,14 @@ struct Gate {
     /// Spreads out the guests that are put off.
     recalls: Pacer,
     /// The asks of guests that had no other in the queue, oldest first.
-    fresh: VecDeque<(Uptime, Place)>,
+    fresh: VecDeque<(Uptime, QueueKey)>,
 }
 
 pub struct Queue<T> {
     /// A quarter more than the desk's share of the link's rate, so that it is never idle while guests wait.
     rate_bps: u64,
     most_tabs: usize,
-    queued: BTreeMap<Place, (Uptime, Claim, T)>,
+    queued: BTreeMap<QueueKey, (Uptime, Claim, T)>,
     virtual_time: u64,
     numbers: u64,
     tabs: HashMap<u64, Tab>,
@@ -104,7 +105,7 @@ pub struct Queue<T> {
 
 impl Claim {
     fn is_brief(&self) -> bool {
-        self.bytes + self.later_bytes <= BRIEF_BYTES
+        self.bytes + self.later_bytes <= 1_000 * u64::from(Ask::BRIEF_KB)
     }
 
     fn class(&self) -> usize {
@@ -144,7 +145,7 @@ impl<T> Queue<T> {
             tab.until = tab.until.max(linger_until);
             Ok(())
         } else if tab.credit_bytes == 0 && now + EARLY_US < tab.until {
-            tab.refuse(tab.until.since(now))
+            tab.refuse(Refusal::Busy(tab.until.since(now)))
         } else if is_open && is_ready && has_room {
             // A brief transfer's word is not taken, or liars could keep revocations waiting at no cost.
             gate.starts.spend(now, if is_brief { claim.bytes as usize } else { claim.start_bytes() }, self.rate_bps);
@@ -159,7 +160,7 @@ impl<T> Queue<T> {
             if is_ready {
                 (tab.credit_bytes, tab.until, tab.refusals) = (0, now + pause_us, 0);
             }
-            Err(Refusal::Wait(pause_us))
+            Err(if is_ready { Refusal::Busy(pause_us) } else { Refusal::Wait(pause_us) })
         };
         if has_room || self.tabs.contains_key(&claim.key()) {
             self.tabs.insert(claim.key(), tab);
@@ -173,7 +174,7 @@ impl<T> Queue<T> {
         let backlog = tab.finish.saturating_sub(self.virtual_time);
         let is_full = self.queued.len() >= if backlog > 0 { MAX_QUEUED / 2 } else { MAX_QUEUED };
         if is_full || backlog > (Claim { bytes: BACKLOG_BYTES, is_urgent: false, ..claim }).virtual_cost() {
-            return tab.refuse(LATE_US);
+            return tab.refuse(Refusal::Wait(LATE_US));
         }
         tab.finish = self.virtual_time + backlog + claim.virtual_cost();
         tab.credit_bytes = tab.credit_bytes.saturating_sub(claim.bytes as u32);
@@ -191,9 +192,9 @@ impl<T> Queue<T> {
         self.queued.is_empty()
     }
 
-    /// Whether the next ask is for a short revocation.
-    pub fn is_pressing(&self) -> bool {
-        self.queued.values().next().is_some_and(|(_, claim, _)| claim.class() == PRESSING)
+    /// Whether the next ask is urgent.
+    pub fn is_urgent_next(&self) -> bool {
+        self.queued.values().next().is_some_and(|(_, claim, _)| claim.is_urgent)
     }
 
     pub fn pop(&mut self) -> Option<T> {
@@ -220,7 +221,7 @@ impl<T> Queue<T> {
         }
         self.checked_at = now;
         let late = Vec::from_iter(self.queued.extract_if(.., |_, (since, ..)| now.since(*since) >= LATE_US));
-        let put_off = |((finish, _), (_, claim, errand)): (Place, (Uptime, Claim, T))| {
+        let put_off = |((finish, _), (_, claim, errand)): (QueueKey, (Uptime, Claim, T))| {
             let pause_us =
                 book(&mut self.retries, &mut self.rng, now, (claim.bytes as usize, self.rate_bps), LINGER_US[1] / 2);
             // Only a guest's last asks give their place back, or its later ones would be served twice as often.
@@ -235,9 +236,9 @@ impl<T> Queue<T> {
 }
 
 impl Tab {
-    fn refuse(&mut self, pause_us: u64) -> Result<(), Refusal> {
+    fn refuse(&mut self, refusal: Refusal) -> Result<(), Refusal> {
         self.refusals = self.refusals.saturating_add(1);
-        Err(if self.refusals > MAX_REFUSALS { Refusal::Ignore } else { Refusal::Wait(pause_us) })
+        Err(if self.refusals > MAX_REFUSALS { Refusal::Ignore } else { refusal })
     }
 }
 

@@ -12,10 +12,10 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use driftcast_archive::opa::Archive;
 use driftcast_core::ClassName;
 use driftcast_core::node::{ClassState, Status};
 use driftcast_core::statement::OpaClass;
-use driftcast_issuer::guard::opa::Archive;
 use driftcast_store::locked;
 use tokio::sync::Notify;
 

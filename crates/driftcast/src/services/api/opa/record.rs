@@ -5,9 +5,9 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use driftcast_archive::opa::MAX_DATA_NAMES;
 use driftcast_core::ClassName;
 use driftcast_core::statement::OpaClass;
-use driftcast_issuer::guard::opa::MAX_DATA_NAMES;
 use driftcast_store::disk::if_present;
 use serde::{Deserialize, Serialize};
 

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 
 use driftcast::link::gateway::stock::{Stockroom, Storekeeper};
 use driftcast_core::MIN_MTU;
+use driftcast_core::draw::Lack;
 use driftcast_core::node::{Config, Path};
 use driftcast_core::payload::PayloadSpec;
 use driftcast_core::wire::draw::{Ask, Draw, Run};
@@ -172,6 +173,42 @@ fn a_narrow_uplink_finishes_transfers_before_it_starts_more_and_a_revocation_pas
     assert!(took_s < 0.8, "{took_s} s");
     assert!(world.gateways[0].longest_queue_us() < 100_000);
     assert!(world.gateways[0].links.is_empty());
+}
+
+#[test]
+fn a_stream_of_revocations_that_fills_the_uplink_leaves_bundles_a_sixteenth() {
+    let (mut world, _, spec) = World::new(1, 1_000_000, 30_000, 1);
+    (0..300).for_each(|_| world.join(world.light(spec), 100, 0.0));
+    let mut list = noise(0, 1_000).to_vec();
+    for second in 1..=40 {
+        list.extend(noise(second, 400));
+        world.rig.publish_urgent("list", &list.clone().into());
+        world.gateways[0].office.station.import(world.rig.issuer.export().unwrap());
+        world.run(1, |_| false);
+    }
+    let geometry = spec.geometry();
+    let drawn = |truck: &world::Truck| match &truck.driver {
+        Driver::Light(_, lack, _) => (geometry.block_symbols - lack.need(0)) as usize * geometry.symbol_size,
+        _ => 0,
+    };
+    // The uplink has carried 5 MB, and symbols take a sixth more with their proofs.
+    let drawn_bytes = world.trucks.iter().map(drawn).sum::<usize>();
+    assert!((150_000..320_000).contains(&drawn_bytes), "{drawn_bytes} bytes");
+    let has_finished = |truck: &world::Truck| matches!(&truck.driver, Driver::Light(_, lack, _) if lack.need(0) == 0);
+    assert!(world.trucks.iter().any(has_finished), "the share was spread too thin for any truck to finish");
+}
+
+#[test]
+fn a_truck_that_is_put_off_asks_seldom_however_many_bundles_it_lacks() {
+    let mut world = crowd(0, 1);
+    (0..8).for_each(|number| _ = world.rig.publish(&format!("maps-{number}"), &noise(10 + number, 200_000)));
+    world.gateways[0].office.station.import(world.rig.issuer.export().unwrap());
+    world.run(1, |_| false);
+    world.join(world.node(Station::device(&world.rig.trust())), 100, 0.0);
+    world.run(20, |_| false);
+    // It has had the offer, and one wait for each of the asks that fit its first window.
+    let billed_bytes = world.trucks[300].billed_bytes[0];
+    assert!((1..250).contains(&billed_bytes), "{billed_bytes} bytes");
 }
 
 #[test]

@@ -136,9 +136,8 @@ impl Chatter {
 
     fn average(&mut self, now: Uptime, timing: &Timing) {
         let (period_us, (since, busy_us)) = (PERIOD_SLOTS * timing.slot_us, self.period);
-        if let elapsed_us = now.since(since)
-            && elapsed_us >= period_us
-        {
+        let elapsed_us = now.since(since);
+        if elapsed_us >= period_us {
             let (periods, load) = (elapsed_us as f64 / period_us as f64, busy_us as f64 / elapsed_us as f64);
             let kept = (1.0 - if load > self.load { RISE_WEIGHT } else { FALL_WEIGHT }).powf(periods);
             (self.load, self.period) = (kept * self.load + (1.0 - kept) * load, (now, 0));
