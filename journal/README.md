@@ -234,6 +234,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Splitting a node's state](node-structure.md)
 - [Taking the memo out of the shipped interface](memo-out-of-sight.md)
 - [What stands twice, and why](what-stands-twice.md)
+- [One word for one thing, and a short changelog](one-word-for-one-thing.md)
 - [Work that was left out](work-that-was-left-out.md)
 
 ## Inside other programs

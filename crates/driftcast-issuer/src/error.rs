@@ -244,13 +244,13 @@ pub enum IssuerError {
     NoCopy { class: ClassName, version: Version },
     #[error("{address} cannot hold the issuer's state: {cause}")]
     BadAddress { address: String, cause: String },
-    #[error("the store {address} is unavailable: {cause}")]
+    #[error("the state in {address} is unavailable: {cause}")]
     Unavailable { address: String, cause: String },
-    #[error("the store {0} ignores conditional writes, so it could lose a publication, and is refused")]
+    #[error("the bucket {0} ignores conditional writes, so it could lose a publication, and is refused")]
     NoConditionalWrites(String),
     #[error(
-        "the store {0} holds no intact state of an issuer; check the address and the AWS_* variables. If the state is \
-         lost, `driftcast issuer move` fills the store again from a machine that used it"
+        "the bucket {0} holds no intact state of an issuer; check the address and the AWS_* variables. If the state is \
+         lost, `driftcast issuer move` fills the bucket again from a machine that used it"
     )]
     NoState(String),
     #[error("the issuer's state has moved to {0}; start this command again")]
@@ -258,11 +258,11 @@ pub enum IssuerError {
     #[error("{0} still holds this issuer's state, and other machines may be using it; nothing was moved")]
     StillShared(String),
     #[error(
-        "{0}; nothing was moved, since other machines may still reach that store. If it is gone for good, take away \
-         every machine's access to it, and pass --without-store"
+        "{0}; nothing was moved, since other machines may still reach that bucket. If it is gone for good, take away \
+         every machine's access to it, and pass --without-bucket"
     )]
     MaybeShared(Box<IssuerError>),
-    #[error("the new root is signed, but one of the old root keys must sign it once more to seal it")]
+    #[error("the new root is signed, but one of the old root keys must sign it once more to complete it")]
     Unsealed,
     #[error(
         "a revocation of keys waits in {}, and this root would cancel it. Have that one signed and accepted, or run \

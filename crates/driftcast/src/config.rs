@@ -111,16 +111,19 @@ fn read(path: &Path, known: &[&Arg]) -> Result<Vec<Setting>> {
     let setting = |(key, value): (&Spanned<_>, &Spanned<DeValue>)| {
         let line = text[..key.span().start].matches('\n').count() + 1;
         let key = format!("{}", key.get_ref());
-        let values = find(known, &key)
-            .and_then(|arg| values_if_meant(arg, known, value.get_ref(), folder))
-            .with_context(|| format!("line {line}, `{key}`"))?;
-        Ok(Setting { key, values })
+        find(known, &key)
+            .and_then(|arg| {
+                Ok(Setting { key: name(arg), values: values_if_meant(arg, known, value.get_ref(), folder)? })
+            })
+            .with_context(|| format!("line {line}, `{key}`"))
     };
     table.get_ref().iter().map(setting).collect()
 }
 
+/// A flag's former name is still a key.
 fn find<'a>(known: &[&'a Arg], key: &str) -> Result<&'a Arg> {
-    known.iter().copied().find(|arg| name(arg) == key).ok_or_else(|| {
+    let renamed = || known.iter().find(|arg| arg.get_all_aliases().is_some_and(|names| names.contains(&key)));
+    known.iter().find(|arg| name(arg) == key).or_else(renamed).copied().ok_or_else(|| {
         let mut names: Vec<_> = known.iter().map(|arg| name(arg)).collect();
         names.sort();
         names.dedup();

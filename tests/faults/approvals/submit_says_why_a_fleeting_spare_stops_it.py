@@ -1,5 +1,5 @@
 """The issuer's spare is lost after each command, as in a container that has no volume for it. A panel approves a revocation.
-Right: `submit` takes it, or says to keep the floor, and takes the next proposal once that is done. With --control the spare lasts.
+Right: `submit` takes it, or says to keep the spare, and takes the next proposal once that is done. With --control the spare lasts.
 Usage: SCRIPT DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""
 
 from rigs.approvers import attempt
@@ -10,7 +10,7 @@ from rigs.wires import CONTROL, done
 panels_fleet(), CONTROL or remove("iss.floor")
 approved("first", b"deny 17"), CONTROL or remove("iss.floor")
 submit = attempt("issuer submit iss first")
-if "keep the floor" in submit.stderr:
+if "keep the spare" in submit.stderr:
     remove("iss.floor")
     submit = attempt("issuer submit iss " + approved("second", b"deny 17"))
 done(submit.returncode == 0, f"submit exits with {submit.returncode}: {submit.stderr.strip()}")

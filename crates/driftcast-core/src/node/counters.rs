@@ -33,7 +33,7 @@ counters! {
         activations: "Bundles activated",
         evictions: "Payloads removed because they were superseded or did not fit",
         damaged_files: "Stored bundles, payloads and journals found damaged",
-        storage_errors: "Changes to the store that failed",
+        storage_errors: "Changes to storage that failed",
         neighbours_met: "Neighbours that came within range on shared links",
         sent_control_bytes: "Bytes of adverts and requests sent",
         sent_statement_bytes: "Bytes of signed statements sent",

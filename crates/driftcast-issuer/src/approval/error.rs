@@ -62,7 +62,7 @@ pub enum ApprovalError {
     #[error("it has enough approvers, and waits for {}. If they cannot finish, pass --restart", .0.join(", "))]
     Full(Vec<String>),
     #[error(
-        "it is not sealed to the issuer, as after a Driftcast from before 0.2.0, so anybody could deliver it. Propose it again"
+        "it is not encrypted to the issuer, as after a Driftcast from before 0.2.0, so anybody could deliver it. Propose it again"
     )]
     Unsealed,
     #[error("it came back with your approval from another run of this command; run the command again")]

@@ -22,7 +22,7 @@ use crate::keys::Key;
 /// The limit on a panel's file. The largest panel needs under a tenth of it.
 pub const MAX_PANEL_FILE_BYTES: u64 = 1_000_000;
 const LABEL: &str = "DRIFTCAST PANEL";
-const UNREADABLE: ApprovalError = ApprovalError::False("a part that is sealed for you does not open");
+const UNREADABLE: ApprovalError = ApprovalError::False("a part that is encrypted for you does not open");
 
 /// An approver commits to a polynomial, deals its values to the others, and confirms the key that results.
 const COMMIT: usize = 0;

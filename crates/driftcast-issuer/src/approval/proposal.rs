@@ -94,7 +94,7 @@ impl Approved<'_> {
         let changed = || refusal("it was changed after an approver signed it, or a part is wrong. Propose it again");
         let keyless = || {
             refusal(
-                "its approvals are sealed to keys that this machine cannot use: it is for another fleet, a rotation \
+                "its approvals are encrypted to keys that this machine cannot use: it is for another fleet, a rotation \
                  came between, or the release key is in a token that the proposer lacked. Propose it again here, or submit \
                  it where it was proposed, if the release key was used there",
             )

@@ -148,8 +148,8 @@ fn check(machine: &Machine, ledger: &Ledger, proposal: &ReleaseProposal, release
         && !(proposal.is_blind() && proposal.terms.restores.is_superset(&restores.found))
     {
         return stale(
-            "this issuer has been restored or has lost its floor, and may have forgotten a later decision. Propose it \
-             again, and keep the floor's directory until it is submitted",
+            "this issuer has been restored or has lost its spare, and may have forgotten a later decision. Propose it \
+             again, and keep the spare directory until it is submitted",
         );
     }
     let signer = super::admit(machine, ledger, class)?;

@@ -117,7 +117,7 @@ pub fn setup(args: &RunArgs) -> Result<(Setup, Vec<Release>)> {
     let (TrustFile { trust, newest, .. }, mut links) =
         (files::read_trust_file(&args.trust)?, args.links.specs(!args.mirrors.is_empty())?);
     if !args.keep.class.is_empty() {
-        LinkSpec::settle_relaying(&mut links, !args.mirrors.is_empty());
+        LinkSpec::settle_relaying(&mut links, !args.mirrors.is_empty())?;
     }
     let paths = args.place.paths_to_claim(&args.trust)?;
     Ok((Setup { paths, trust, config: Config { memory_bytes, ..args.keep.config().config }, links }, newest))

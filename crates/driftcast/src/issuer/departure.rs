@@ -46,7 +46,7 @@ pub(super) fn wait_for_neighbour(issuer: &Issuer, record: &Record) -> Result<(),
     let cause = loop {
         let trouble = match ask(issuer) {
             Ok(Answer::Held(receipts)) if receipts.get(class).is_some_and(|held| stands_for(issuer, record, *held)) => {
-                eprintln!("note: a neighbour has this release. The daemon copies it to the store once that is back");
+                eprintln!("note: a neighbour has this release. The daemon copies it to the bucket once that is back");
                 return Ok(());
             }
             Ok(Answer::NoDaemon) => break "nothing sends it, since `driftcast issuer run` is not running".into(),
@@ -63,8 +63,8 @@ pub(super) fn wait_for_neighbour(issuer: &Issuer, record: &Record) -> Result<(),
     };
     Err(OnlyHere(format!(
         "version {version} of {class} is saved on this machine, but {cause}. Do not publish it again: carry it to a \
-         gateway with `driftcast issuer export {dir} FILE --without-store` and `driftcast device import`. Keep this \
-         directory until the store is back, when `driftcast issuer status` copies the release there"
+         gateway with `driftcast issuer export {dir} FILE --without-bucket` and `driftcast device import`. Keep this \
+         directory until the bucket is back, when `driftcast issuer status` copies the release there"
     )))
 }
 

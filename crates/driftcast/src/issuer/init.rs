@@ -20,9 +20,9 @@ struct NewPlace {
     #[command(flatten)]
     place: IssuerDir,
 
-    /// Where to keep the record by which a restored backup is noticed; leave it out of backups [default: ISSUER.floor]
-    #[arg(long, value_name = "DIR")]
-    floor: Option<PathBuf>,
+    /// Where to keep the second copy of the history, by which a restore is noticed; leave it out of backups [default: ISSUER.floor]
+    #[arg(long, alias = "floor", value_name = "DIR")]
+    spare: Option<PathBuf>,
 
     /// The smallest frame on any of the fleet's links; a release cannot cross a smaller one
     #[arg(long, value_name = "BYTES", default_value_t = MIN_MTU)]
@@ -37,10 +37,13 @@ impl NewPlace {
     fn paths(&self) -> Result<Paths> {
         self.place.refuse_device()?;
         let mut paths = Paths::beside(&self.place.issuer);
-        if let Some(floor) = &self.floor {
-            paths.floor = std::path::absolute(floor)?;
+        if let Some(spare) = &self.spare {
+            paths.floor = std::path::absolute(spare)?;
             let is_inside = paths.floor.starts_with(std::path::absolute(&paths.dir)?);
-            ensure!(!is_inside, "the floor must be outside the issuer's directory, or it is restored with it");
+            ensure!(
+                !is_inside,
+                "the spare directory must be outside the issuer's directory, or it is restored with it"
+            );
         }
         Ok(paths)
     }
@@ -194,7 +197,7 @@ pub struct MoveArgs {
     place: IssuerDir,
 
     /// Move although the old bucket does not answer; first make sure that no machine can ever write to it again
-    #[arg(long)]
+    #[arg(long = "without-bucket", alias = "without-store")]
     without_store: bool,
 
     /// Where to keep the state from now on, reached as the AWS_* variables say
@@ -206,7 +209,7 @@ impl MoveArgs {
     pub fn run(self) -> Result<()> {
         let issuer = self.place.open()?;
         let store = store::connect(&self.state)?;
-        // With --without-store one address may stand for two servers, of which the daemon has the old one.
+        // With --without-bucket one address may stand for two servers, of which the daemon has the old one.
         if self.without_store || issuer.shared_address() != Some(store.address()) {
             refuse_daemon(issuer.paths())?;
         }

@@ -64,7 +64,7 @@ impl LogArgs {
         describe_tampering(&log).map_or(Ok(()), |alarm| bail!(alarm))?;
         ensure!(
             !log.has_pages_out_of_reach,
-            "the log is not whole, so nothing shows whether lines were removed; read it again once the store is back"
+            "the log is not whole, so nothing shows whether lines were removed; read it again once the bucket is back"
         );
         Ok(())
     }

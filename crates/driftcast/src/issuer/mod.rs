@@ -178,8 +178,8 @@ struct Reach {
     #[command(flatten)]
     place: IssuerDir,
 
-    /// While the shared store is out, go by what this machine last saw of it
-    #[arg(long)]
+    /// While the bucket is out, go by what this machine last saw of it
+    #[arg(long = "without-bucket", alias = "without-store")]
     without_store: bool,
 }
 
@@ -194,7 +194,7 @@ impl Reach {
         command(&if self.without_store { issuer.without_store() } else { issuer }).map_err(|error| {
             match error.downcast_ref() {
                 Some(IssuerError::Unavailable { .. } | IssuerError::NoState(_)) => {
-                    anyhow!("{error}\nIf this cannot wait for the store, pass --without-store")
+                    anyhow!("{error}\nIf this cannot wait for the bucket, pass --without-bucket")
                 }
                 _ => error,
             }
@@ -242,7 +242,7 @@ fn lacks_spare(issuer: &Issuer) -> bool {
 fn note_home(issuer: &Issuer) {
     let dir = &issuer.paths().dir;
     if let Err(error) = driftcast_store::Paths::note_home(dir, dir) {
-        tracing::warn!("for now, commands may find the floor only if they name {}: {error}", dir.display());
+        tracing::warn!("for now, commands may find the spare directory only if they name {}: {error}", dir.display());
     }
 }
 

@@ -508,7 +508,7 @@ fn doing(stage: Stage) -> &'static str {
     match stage {
         Stage::Comparing => "comparing with the previous version",
         Stage::Restarting => {
-            "this release goes out whole, because a file of the previous version is missing or damaged, or the store \
+            "this release goes out whole, because a file of the previous version is missing or damaged, or the bucket \
              goes on refusing to give it"
         }
         Stage::Compressing => "compressing",

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, bail, ensure};
 use clap::Args;
 use driftcast_core::ClassName;
+use driftcast_core::secret::KEY_CLASS;
 use driftcast_core::statement::{Program, PublicKey, ReleaseKey, RootBody};
 use driftcast_issuer::approval::lock_file;
 use driftcast_issuer::{
@@ -14,7 +15,7 @@ use driftcast_issuer::{
 use driftcast_store::RealDisk;
 
 use super::approvers::panel_key;
-use super::status::{describe_decision, describe_root, describe_stranded};
+use super::status::{KEYS_REMEDY, LIST_REMEDY, describe_decision, describe_root, describe_stranded};
 use super::{
     CustodyArgs, IssuerDir, LOST_OUTPUT, NoteArgs, Reach, class_list, entropy, list, now, public_key, read_keys,
 };
@@ -164,8 +165,8 @@ pub struct RevokeArgs {
     #[arg(long)]
     dry_run: bool,
 
-    /// Go on although the shared store does not answer; no other machine may have rotated since this one last saw it
-    #[arg(long)]
+    /// Go on although the bucket does not answer; no other machine may have rotated since this one last saw it
+    #[arg(long = "without-bucket", alias = "without-store")]
     without_store: bool,
 }
 
@@ -237,7 +238,7 @@ fn despite_refusal<T>(issuer: &mut Issuer, step: impl Fn(&Issuer) -> Result<T>) 
             return Err(error);
         }
         eprintln!(
-            "warning: {refusal}\nSo this goes on without it. Pass --without-store to later commands, until it works again"
+            "warning: {refusal}\nSo this goes on without it. Pass --without-bucket to later commands, until it works again"
         );
         *issuer = issuer.without_store();
         step(issuer)
@@ -249,7 +250,7 @@ fn despite_store(issuer: &Issuer) -> Issuer {
     if let Some(trouble) = trouble {
         eprintln!(
             "warning: {trouble}\nA thief may have done that, so this goes by what this machine last saw. Pass \
-             --without-store to later commands, until `driftcast issuer move` has filled a store again"
+             --without-bucket to later commands, until `driftcast issuer move` has filled a bucket again"
         );
     }
     issuer
@@ -355,7 +356,7 @@ impl AcceptArgs {
     pub fn run(self) -> Result<()> {
         self.reach.with_issuer(|issuer| {
             let (issuer, proposal) = (&self.note.on(issuer), Proposal::read(&RealDisk, &self.proposal)?);
-            ensure!(proposal.revokes() || !self.reach.without_store, "only a revocation can do without the store");
+            ensure!(proposal.revokes() || !self.reach.without_store, "only a revocation can do without the bucket");
             accept(&if proposal.revokes() { despite_store(issuer) } else { issuer.clone() }, &proposal, self.unheard)
         })
     }
@@ -376,6 +377,21 @@ impl AbandonArgs {
 
 fn put_in_force(issuer: &Issuer, proposal: &Proposal, unheard: bool) -> Result<Rotation> {
     Ok(if unheard { issuer.accept_unheard(proposal) } else { issuer.accept(proposal) }?)
+}
+
+/// `issuer publish` refuses a list and the key class, so each of those has its own command.
+fn advise_signing_again(out: &mut impl Write, issuer: &Issuer, classes: Vec<ClassName>) -> Result<()> {
+    let names = issuer.without_store().lists().unwrap_or_default();
+    let (lists, rest): (Vec<_>, Vec<_>) =
+        classes.into_iter().partition(|it| names.contains(it) || it.list_of().is_some());
+    let (keys, files): (Vec<_>, Vec<_>) = rest.into_iter().partition(|it| it.as_str() == KEY_CLASS);
+    if !files.is_empty() {
+        writeln!(out, "publish these again, as their newest releases may not be held here: {}", list(&files))?;
+    }
+    for (classes, remedy) in [(lists, LIST_REMEDY), (keys, KEYS_REMEDY)].iter().filter(|(it, _)| !it.is_empty()) {
+        writeln!(out, "the newest releases of {} may not be held here; {remedy}", list(classes))?;
+    }
+    Ok(())
 }
 
 fn accept(issuer: &Issuer, proposal: &Proposal, unheard: bool) -> Result<()> {
@@ -406,10 +422,7 @@ fn accept(issuer: &Issuer, proposal: &Proposal, unheard: bool) -> Result<()> {
             "publish these again with --propose, as no device can get them until their panel signs: {classes}"
         )?;
     }
-    if !left_behind.is_empty() {
-        let classes = list(&left_behind);
-        writeln!(out, "publish these again, as their newest releases may not be held here: {classes}")?;
-    }
+    advise_signing_again(&mut out, &issuer, left_behind)?;
     writeln!(out, "give {} to new devices", issuer.paths().trust().display())?;
     if issuer.shared_address().is_some() {
         writeln!(
@@ -447,21 +460,21 @@ fn accept(issuer: &Issuer, proposal: &Proposal, unheard: bool) -> Result<()> {
     let repeated = (!rotation.only_repeated.is_empty()).then(|| {
         format!(
             "a device keeps any later release that the old key has signed of these classes: {}. Another machine may have \
-             published one with --without-store. Run `driftcast issuer status` on each, which brings that into the log, and \
+             published one with --without-bucket. Run `driftcast issuer status` on each, which brings that into the log, and \
              then publish each class again with --urgent, or run this again with --overrule",
             list(&rotation.only_repeated)
         )
     });
     let unrecorded = rotation.unrecorded.as_ref().map(|cause| {
         format!(
-            "this machine's floor has no record of that, so a restore of the bucket would lose what was signed: {cause}. \
+            "this machine's spare has no record of that, so a restore of the bucket would lose what was signed: {cause}. \
              Make room or mend the disk, and run `driftcast issuer status`"
         )
     });
     // Waiting for a neighbour here would only hold up the publications, which carry the root and do wait.
     let unshared = issuer.is_without_store().then(|| {
         "only this machine is known to have the new root. It goes out with each publication, and one with \
-         --without-store waits until a neighbour has it"
+         --without-bucket waits until a neighbour has it"
             .to_owned()
     });
     let left: Vec<_> =

@@ -117,8 +117,8 @@ impl RunArgs {
             let new: Self = rereader.read()?;
             refuse_changes([
                 ("issuer", new.place.issuer == self.place.issuer),
-                ("never_alone", new.standby == self.standby),
-                ("write_api, its files or list_batch", new.lists == self.lists),
+                ("never-alone", new.standby == self.standby),
+                ("write-api, its files or list-batch", new.lists == self.lists),
                 ("api", new.api.api == self.api.api),
                 ("mirror or serve", new.mirrors == self.mirrors),
             ])?;

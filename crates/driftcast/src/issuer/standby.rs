@@ -20,7 +20,7 @@ const LEAVING_LIMIT: Duration = Duration::from_secs(5);
 pub(super) struct StandbyArgs {
     /// Declare that this machine never signs without the bucket, so that the others do not wait for it
     // With it, heartbeats go on while this machine is down or cut off. It is off because the others would then confirm a
-    // version that this machine may have revoked with `--without-store`. Turn it on for a machine on which nobody will
+    // version that this machine may have revoked with `--without-bucket`. Turn it on for a machine on which nobody will
     // publish during an outage, such as one that only feeds a beam. `journal/roll-call.md` has the trade-off.
     #[arg(long)]
     pub never_alone: bool,
@@ -99,7 +99,7 @@ impl DismissArgs {
         let lines = Vec::from_iter(dismissed.iter().map(|standby| format!("dismissed {standby}")));
         print_done("the machine is dismissed", &lines.join("\n"))?;
         eprintln!(
-            "note: if it has published with --without-store since it last reached the bucket, publish that again, \
+            "note: if it has published with --without-bucket since it last reached the bucket, publish that again, \
              with --urgent --overrule"
         );
         Ok(())

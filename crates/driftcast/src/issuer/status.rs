@@ -17,7 +17,8 @@ use super::troubles::Troubles;
 use super::{Reach, can_publish, date, held_keys, list, log, rollout, standby};
 
 /// No other command publishes a list.
-const LIST_REMEDY: &str =
+pub(super) const KEYS_REMEDY: &str = "`driftcast issuer evict` signs it again, even with no serial";
+pub(super) const LIST_REMEDY: &str =
     "`driftcast issuer run` signs a list again by itself, and otherwise `driftcast list resume` does";
 
 #[derive(Debug, Args)]
@@ -196,6 +197,8 @@ pub(super) fn alarms(status: &Status) -> Vec<String> {
         (_, conflict) if report.is_list => (conflict.is_some() || report.lapsed || is_lost(status, report))
             .then(|| format!("devices may lack some changes of {}; {LIST_REMEDY}", report.class.shown())),
         (class, Some(conflict)) => Some(describe_conflict(class, conflict)),
+        (class, None) if class.as_str() == KEY_CLASS => (report.lapsed || is_lost(status, report))
+            .then(|| format!("devices may lack the newest release of {class}; {KEYS_REMEDY}")),
         (class, None) if report.lapsed => {
             Some(format!("new devices cannot get {class}, since its keys were replaced. {} it again", remedy(report).0))
         }
@@ -300,8 +303,8 @@ fn describe_theft(status: &Status) -> Option<String> {
     let classes: Vec<_> = suspects().map(|report| report.class.clone()).collect();
     let remedy = match suspects().any(|report| report.suspected_theft.is_some()) {
         true if status.is_cut_off => {
-            "Another machine may have published them through the store, which this one has not read. Run `driftcast \
-             issuer revoke` only if a machine that reaches the store reports them too, or none has published them"
+            "Another machine may have published them through the bucket, which this one has not read. Run `driftcast \
+             issuer revoke` only if a machine that reaches the bucket reports them too, or none has published them"
         }
         true => "Run `driftcast issuer revoke`",
         false => {
@@ -343,7 +346,7 @@ fn describe_class(report: &ClassReport) -> String {
         (Standing::Current, _) if report.vouched && report.is_list => "a current list".into(),
         (Standing::Current, _) if report.vouched => "current".into(),
         (Standing::Behind | Standing::Retired | Standing::Unknown, _) if report.class.as_str() == KEY_CLASS => {
-            "not confirmed; `driftcast issuer evict` signs it again, even with no serial".into()
+            format!("not confirmed; {KEYS_REMEDY}")
         }
         (Standing::Current | Standing::Behind | Standing::Retired | Standing::Unknown, _) if report.is_list => {
             format!("not confirmed; {LIST_REMEDY}")
@@ -367,7 +370,7 @@ fn describe_class(report: &ClassReport) -> String {
             "signed with keys that a later root has replaced, so devices with that root refuse it; {repeat} the class \
              again, after a rotation if the new keys are not here"
         ),
-        (Standing::Unsent, _) => "signed, but not sent until the floor can record it; make room".into(),
+        (Standing::Unsent, _) => "signed, but not sent until the spare can record it; make room".into(),
         (Standing::Unknown, _) => {
             format!("a later version may exist, so it is not confirmed; {repeat} the class again, with --urgent")
         }

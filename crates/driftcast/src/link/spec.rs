@@ -27,7 +27,8 @@ const DAY: Duration = Duration::from_secs(86_400);
 pub struct LinkArgs {
     /// udp://ADDRESS:PORT?peer=HOST:PORT, multicast://GROUP:PORT?interface=NAME, serial://PATH?baud=N,
     /// kiss://HOST:PORT, unix://PATH or https://HOST/PATH; repeat for more links. Any link takes &rate=4kbit, &mtu=BYTES, &direction=send|receive and
-    /// &budget=20MB (a day), with &relay=all to spend it on other classes too. On cellular, udp takes &nat=10m and &confirm=15m.
+    /// &budget=20MB (a day), with &relay=all to spend it on other classes too. With &relay=none on every link, a device fetches only its own
+    /// classes. On cellular, udp takes &nat=10m and &confirm=15m.
     /// With direction=send, a link takes &newcomers=off and &capsules=off
     #[arg(long, value_name = "LINK")]
     link: Vec<LinkSpec>,
@@ -116,11 +117,17 @@ impl LinkSpec {
 
     /// Settles which of a device's links pass on the classes that it does not take. A lone link to one peer, which nobody
     /// can name, has nobody to give them to, and nor has a device with only uplinks anybody worth a budget's bytes. One
-    /// that `has_mirror` always has.
-    pub(crate) fn settle_relaying(links: &mut [Self], has_mirror: bool) {
+    /// that `has_mirror` always has, since a mirror that lacks a payload is down.
+    pub(crate) fn settle_relaying(links: &mut [Self], has_mirror: bool) -> Result<()> {
         let has_one_peer = |link: &Self| matches!(&link.medium, Medium::Udp { peers, .. } if peers.len() == 1);
         match links {
-            _ if has_mirror => links.iter_mut().for_each(|link| _ = link.passes_on.take()),
+            _ if has_mirror => {
+                if let Some(link) = links.iter().find(|link| !link.passes_on()) {
+                    bail!(
+                        "{link} has relay=none, but a device with --mirror or --serve must hold every class; drop one"
+                    );
+                }
+            }
             [link] if link.is_uplink() && has_one_peer(link) => _ = link.passes_on.get_or_insert(false),
             _ if links.iter().all(Self::is_uplink) => {
                 let metered = links.iter_mut().filter(|link| link.budget_bytes_per_day.is_some());
@@ -128,6 +135,7 @@ impl LinkSpec {
             }
             _ => {}
         }
+        Ok(())
     }
 
     /// Whether the device should hold the classes that it does not take, for this link.
@@ -369,7 +377,7 @@ mod tests {
             (&["udp://[::]:7400?peer=a:1&budget=5MB"], true),
         ] {
             let mut links = Vec::from_iter(texts.iter().map(|text| parse(text).unwrap()));
-            LinkSpec::settle_relaying(&mut links, false);
+            LinkSpec::settle_relaying(&mut links, false).unwrap();
             assert_eq!(links.iter().any(LinkSpec::passes_on), passes_on, "{texts:?}");
         }
     }

@@ -166,3 +166,24 @@ fn an_issuer_without_online_keys_makes_no_root_until_told_that_the_fleet_has_no_
     succeeds(fleet.issuer("rotate").arg("--key").arg(key).arg("--unheard"));
     assert_eq!(complaints(&mut fleet.issuer("status")), "");
 }
+
+#[test]
+fn a_device_with_a_mirror_refuses_to_relay_nothing() {
+    let fleet = Fleet::new();
+    let mut check = fleet.device("gateway").command("check");
+    check.arg("--trust").arg(fleet.trust()).args(["--class", "list", "--link", "udp://127.0.0.1:0?relay=none"]);
+    succeeds(&mut check);
+    fails(check.arg("--mirror").arg(fleet.path("mirror")), "has relay=none");
+}
+
+#[test]
+fn the_former_names_of_flags_still_work_and_are_still_keys_of_a_config() {
+    let fleet = Fleet::new();
+    for (spare, without) in [("spare", "without-bucket"), ("floor", "without-store")] {
+        let (config, issuer) = (fleet.path("issuer.toml"), fleet.path(format!("by-{spare}")));
+        fs::write(&config, format!("{spare} = 'other-{spare}'\n{without} = true\nstamp-bits = 8")).unwrap();
+        succeeds(driftcast().args(["issuer", "init"]).arg(&issuer).arg("--config").arg(&config));
+        assert!(fleet.path(format!("other-{spare}/issuer-a")).exists(), "{spare}");
+        succeeds(driftcast().args(["issuer", "status", &format!("--{without}")]).arg(&issuer));
+    }
+}

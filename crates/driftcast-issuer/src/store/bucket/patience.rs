@@ -42,7 +42,7 @@ impl Patience {
                 return outcome.map_err(|error| lasting(error, since));
             }
             if !is_spent && since.elapsed() >= QUIET && !std::mem::replace(&mut has_told, true) {
-                tracing::warn!("the store answers {status}, and is tried again for {} s", LIMIT.as_secs());
+                tracing::warn!("the bucket answers {status}, and is tried again for {} s", LIMIT.as_secs());
             }
             sleep((since.elapsed() / 4).clamp(PAUSES[0], PAUSES[1])).await;
         }

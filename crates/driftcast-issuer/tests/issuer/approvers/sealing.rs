@@ -68,7 +68,7 @@ fn a_machine_that_has_lost_the_keys_of_a_proposal_says_so_and_can_propose_again(
     let waiting = people.prepare(&other, &v1, true);
     rig.rotate(&Change::default());
     let refusal = rig.issuer.submit(waiting.approved().unwrap());
-    assert!(matches!(refusal, Err(IssuerError::StaleRelease { cause, .. }) if cause.contains("sealed")));
+    assert!(matches!(refusal, Err(IssuerError::StaleRelease { cause, .. }) if cause.contains("encrypted")));
     rig.clock.set(other.tick());
     let [runner, office] = rig.share(&FakeDisk::new(2));
     submit(&office, &people.prepare(&runner, &v2, true));

@@ -281,7 +281,7 @@ impl World {
         format!("deny truck {}\n", self.bundles).into()
     }
 
-    /// A rotation has no `--without-store`.
+    /// A rotation has no `--without-bucket`.
     fn rotate(&mut self, site: &mut Site, change: Change) -> Result<()> {
         if site.is_shared() && site.port.is_out() {
             return Ok(());

@@ -175,7 +175,7 @@ impl ChangeArgs {
     fn open(&self) -> Result<Opened> {
         let issuer = self.reach.place.open()?;
         let outage = match self.reach.without_store && issuer.shared_address().is_some() {
-            true => "--without-store was given".to_owned(),
+            true => "--without-bucket was given".to_owned(),
             false => match issuer.list(&self.class).and_then(|list| list.download().map(|()| list)) {
                 Err(error) if is_outage(&error) => error.to_string(),
                 list => return Ok(Opened { list: list?, outage: None, version: None }),

@@ -35,8 +35,8 @@ pub struct IssuerExportArgs {
     #[arg(long)]
     state: bool,
 
-    /// While the shared store is out, go by what this machine last saw of it
-    #[arg(long)]
+    /// While the bucket is out, go by what this machine last saw of it
+    #[arg(long = "without-bucket", alias = "without-store")]
     without_store: bool,
 }
 

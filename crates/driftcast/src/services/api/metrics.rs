@@ -32,7 +32,9 @@ const DEVICE: &[Column<Overview>] = &[
     ("neighbours", "Neighbours heard lately, on all links", |all| Some(all.neighbours().into())),
     ("storage_used_bytes", "Bytes that count against the cap", |all| Some(all.report.storage_used_bytes as f64)),
     ("storage_cap_bytes", "The storage cap", |all| Some(all.report.status.storage_cap_bytes as f64)),
-    ("issuer_store_ok", "0 if the issuer cannot use its store", |all| Some(all.report.issuer?.store_ok.into())),
+    ("issuer_store_ok", "0 if the issuer cannot use its disk or its bucket", |all| {
+        Some(all.report.issuer?.store_ok.into())
+    }),
     ("issuer_suspected_theft", "1 if the issuer's key signed a release that is not in its log", |all| {
         Some(all.report.issuer?.suspected_theft.into())
     }),

@@ -88,7 +88,7 @@ fn a_command_waits_out_a_lasting_refusal_only_once() {
 
     // Nothing answers here, so there is nothing to wait out.
     first.proxy.set(|_| Fate::Cut);
-    fails(&mut first.publishing("list", &list(1)), "--without-store");
+    fails(&mut first.publishing("list", &list(1)), "--without-bucket");
 }
 
 /// The spell begins with the first request that has `refused`.

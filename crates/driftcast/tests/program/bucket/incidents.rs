@@ -68,7 +68,7 @@ fn a_bucket_that_was_restored_or_lost_gets_its_log_back_and_confirms_what_is_pub
         let first = Machine::first(&fleet, &server);
         let published = [b"deny 2", b"deny 3", b"deny 4", b"deny 5"].map(|it| first.publish("revocations", it));
         first.proxy.set(|_| Fate::Cut);
-        fails(first.command("move").args(["--state", "s3://fleet/other"]), "may still reach that store");
+        fails(first.command("move").args(["--state", "s3://fleet/other"]), "may still reach that bucket");
 
         let (first, steps) = (Machine::new(&fleet, &replacement, "issuer"), steps("The bucket was restored or lost"));
         fs::write(fleet.path("policy.txt"), "deny 17").unwrap();

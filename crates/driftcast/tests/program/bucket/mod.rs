@@ -220,7 +220,7 @@ fn an_outage_stops_publishing_and_confirming_but_not_relaying_or_a_publication_w
     });
     fails(&mut second.publishing("list", &list(1)), "s3://fleet/issuer is unavailable: no answer");
     second.proxy.set(|_| Fate::Cut);
-    fails(&mut second.command("status"), "--without-store");
+    fails(&mut second.command("status"), "--without-bucket");
     assert_eq!(second.heartbeat(&["--without-store"]), None);
 
     let (daemon, _gateway) = (second.run(at, &[]), gateway.start(&[udp(address(), &[at])]));

@@ -48,6 +48,26 @@ fn a_removal_that_names_an_old_state_spares_a_later_addition() {
 }
 
 #[test]
+fn a_rotation_that_lacks_payloads_names_the_command_for_each_kind_of_class() {
+    let ids = String::from_iter((0..3000).map(|number| format!("{}\n", number * 7919)));
+    let fleet = fleet(ids.as_bytes());
+    succeeds(fleet.issuer("publish").arg("codes").arg(fleet.path("ids")).arg("--secret"));
+    succeeds(fleet.issuer("evict").args((1..100).map(|serial| (serial * 7).to_string())));
+    fs::remove_dir_all(fleet.path("issuer/payloads")).unwrap();
+
+    let said = succeeds(&mut fleet.issuer("rotate"));
+    let advice = |class| said.lines().find(|line| line.contains("held here") && line.contains(class)).expect(&said);
+    assert!(advice("codes").starts_with("publish these again") && advice("codes").ends_with(": codes"), "{said}");
+    assert!(advice("cards").contains("list resume") && advice("driftcast.keys").contains("issuer evict"), "{said}");
+    fails(&mut fleet.issuer("status"), "of driftcast.keys; `driftcast issuer evict`");
+
+    succeeds(&mut fleet.issuer("evict"));
+    succeeds(&mut list("resume", &fleet.path("issuer")));
+    succeeds(fleet.issuer("publish").arg("codes").arg(fleet.path("ids")));
+    succeeds(&mut fleet.issuer("status"));
+}
+
+#[test]
 fn what_a_list_does_not_support_is_refused_by_name() {
     let fleet = fleet(b"a\n");
     let (issuer, file) = (&fleet.path("issuer"), fleet.path("ids"));
