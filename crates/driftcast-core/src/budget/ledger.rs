@@ -107,10 +107,11 @@ impl Ledger {
         }
     }
 
-    /// Gives a claim up to so many bytes beyond its refill.
-    pub fn top_up(&mut self, rank: usize, bytes: f64) {
-        if bytes > 0.0 && self.deficit(rank) > 0.0 {
-            let added = self.add(rank, bytes.min(self.room_beside(SURE_REFILL)), false);
+    /// Gives the first rank up to so many bytes beyond its refill. What came although nothing could pay for it does not
+    /// count against them, or a second gateway's copy of one revocation would keep the next one out.
+    pub fn top_up(&mut self, bytes: f64, overrun_bytes: f64) {
+        if bytes > 0.0 && self.deficit(OWN) > 0.0 {
+            let added = self.add(OWN, bytes.min(self.room_beside(SURE_REFILL) + overrun_bytes), false);
             self.levels[REST] -= added;
             self.note_overdraft(added);
         }

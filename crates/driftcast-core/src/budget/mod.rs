@@ -178,7 +178,7 @@ impl Meter {
         let is_serving = overdraft == Overdraft::Mixed && self.served_bytes >= ledger.depths[REST] / 2.0;
         let is_short = overdraft >= Overdraft::Mixed && !is_serving;
         if is_short && !is_stop {
-            ledger.top_up(OWN, OWN_PACE.0 * day * elapsed_us / OWN_PACE.1);
+            ledger.top_up(OWN_PACE.0 * day * elapsed_us / OWN_PACE.1, self.overrun_bytes);
         }
         let room = if overdraft == Overdraft::Nothing { 0.0 } else { ledger.room_bytes() };
         (self.short_room_bytes, self.news_room_bytes) =

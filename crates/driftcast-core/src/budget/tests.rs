@@ -439,19 +439,40 @@ fn a_guest_that_asks_for_every_revocation_without_end_leaves_routine_data_a_part
     }
 }
 
-#[test]
-fn a_burst_of_its_own_revocations_leaves_a_truck_a_small_one_in_every_ten_minutes_of_the_next_three_hours() {
+/// A truck whose own revocations have spent all that they may, and whose second gateway has sent so many bytes again.
+fn after_a_burst(repeated_bytes: usize) -> Meter {
     let mut meter = fresh_uplink();
     meter.lacks_own = true;
     for version in 0..30 {
         revoke(&mut meter, version);
         drain(&mut meter, Traffic::Urgent);
     }
-    for turn in 1..=18 {
-        meter.advance(after(turn * 600));
-        assert!(meter.allowance().urgent_bytes >= 3_500, "{turn}: {meter:?}");
-        meter.receive(3_500, Traffic::Urgent);
-        assert!(meter.send(300, Traffic::Ordinary), "its polls go on");
+    meter.receive(repeated_bytes, Traffic::Ordinary);
+    meter
+}
+
+#[test]
+fn a_burst_of_its_own_revocations_leaves_a_truck_a_small_one_in_every_ten_minutes_of_the_next_three_hours() {
+    for repeated_bytes in [0, 90_000, 145_000, 600_000] {
+        let mut meter = after_a_burst(repeated_bytes);
+        for turn in 1..=18 {
+            meter.advance(after(turn * 600));
+            assert!(meter.allowance().urgent_bytes >= 3_500, "{repeated_bytes}, {turn}: {meter:?}");
+            meter.receive(3_500, Traffic::Urgent);
+            assert!(meter.send(300, Traffic::Ordinary), "its polls go on");
+        }
+    }
+}
+
+#[test]
+fn only_what_came_unpaid_takes_a_trucks_day_past_its_budget() {
+    for (repeated_bytes, lacks_own, most_bytes) in [(0, true, 0), (90_000, false, 0), (145_000, true, 145_000)] {
+        let mut meter = Meter { lacks_own, ..after_a_burst(repeated_bytes) };
+        for minute in 0..1_440 {
+            meter.advance(after(minute * 60));
+            [Traffic::Urgent, Traffic::Ordinary, Traffic::Probe].into_iter().for_each(|it| _ = drain(&mut meter, it));
+        }
+        assert!(meter.ledger.carried_bytes() as u64 <= BUDGET + most_bytes, "{repeated_bytes}: {meter:?}");
     }
 }
 
