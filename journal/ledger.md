@@ -68,6 +68,7 @@ Since 0.2.0 it has gained witnesses for time, haste and the warning of a small b
 | The probes' claim was 2%, and had an overdrawn frame of its own | 100 kB a day lost 5% of its refill, and carried 23.6 of a bundle's 25 kB in a day | 1.5%, and one frame for polls and probes. Small budgets also resume at 5% and not 3.75%, since each resumption costs 1.6 kB |
 | Every wire that was no uplink stopped overdrawing once it served | The simulator's gateways have a budget for each truck, so `busy-cell` missed five releases | Only a link with a fixed port and a `peer` has that rule |
 | What such a link had served was not saved | Five crashes let a holder give 47% of its budget | It is saved |
+| What came beyond the allowance counted against the first rank's pace | [The late truck was late in 2 of 20 runs](bugs/second-gateways-copies-kept-a-revocation-out.md) | It does not count there |
 | Every probe could overdraw its claim by a frame, so that sequels needed no name | By reasoning, quick polls then put the next probe off by six minutes | Only sequels may |
 
 ## Costs
