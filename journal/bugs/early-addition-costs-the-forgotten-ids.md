@@ -1,0 +1,16 @@
+# An early addition costs a restored issuer the ids that it has forgotten
+
+Script: `early_addition_costs_a_restored_issuer_the_forgotten_ids`. The bug is open.
+
+- **Found by** the record of lists, in a run whose restored issuer was cut off for its first second.
+- **How it shows.** The only issuer is put back from a backup, and takes an urgent addition before it has heard the fleet. Devices replace their urgent file with the new one, and rightly cannot tell of any other id.
+  But their exports now lack the urgent additions that were made since the backup and the last base. After `list resume`, they call those ids clear.
+- **Cause.** The issuer takes forgotten ids from the payloads that its relay has fetched. A device reports the release that it gave up, but a relay fetches nothing below its newest release.
+  The issuer also reads only the payloads of its relay's newest releases, so it misses those that came a moment before its own release. `list resume` then gives up the unread release without a word.
+- **What helps.** An export that is saved before the restored issuer signs anything has the ids. The manual now asks for that, and the record's operator does it.
+
+| Fix that was not built | Why not |
+|---|---|
+| The relay fetches the release that a device gave up | It is the right fix, but devices keep those payloads only until they need the room, and no request names a release below the newest |
+| A restored issuer signs nothing until it has heard the fleet | A revocation could then wait for good, as on a beam |
+| `list resume` refuses while a forgotten release is unread | The operator may have no way to get it, and would need a flag to go on |
