@@ -3,9 +3,14 @@
 //! Never write a fixture again. A checkout copies it, so its floor and its spares need the operator's word first.
 
 use std::fs;
+use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use crate::formats::{copy_of, list};
 use crate::support::{Device, driftcast, succeeds};
+use driftcast_core::node::{Config, Node};
+use driftcast_core::{Now, Uptime};
+use driftcast_store::{Paths, RealDisk, Store};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -69,15 +74,26 @@ impl Upgraded {
                 assert_eq!(new["classes"][class][key], old[key], "{key} of {class}");
             }
         }
-        // Only the notes say that a heartbeat came after the release.
-        let is_confirmed = |it: &Value| it["confirmed_age_s"].as_f64().unwrap() <= it["age_s"].as_f64().unwrap();
-        assert!(is_confirmed(&new["classes"]["list"]) && new["heartbeat_age_s"].is_number(), "{new}");
 
         let daemon = self.device.start(&[BUDGETED]);
         // A file that could not be read would count as a spent budget.
         assert!(self.device.link_count("budget_left_bytes") > 10_000_000, "{}", daemon.log());
         assert_eq!(self.device.status()["counters"]["damaged_files"], 0);
         daemon.stop();
+    }
+
+    /// A fixture is of another boot, so the program gives no ages on a machine with neither a hardware clock nor a time
+    /// service. This node is told that it has a time service.
+    fn has_its_ages(&self) {
+        let trust = driftcast::files::read_trust(&self.device.trust).unwrap();
+        let (_store, recovered) =
+            Store::open(Arc::new(RealDisk), &Paths::beside(&self.device.data), &trust, u64::MAX).unwrap();
+        let wall_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as i64;
+        let now = Now { uptime: Uptime(1_000_000), wall_ms, wall_trusted: true };
+        let status = Node::restore(Config::default(), recovered, 1, now).status(now);
+        let list = &status.classes[&"list".parse().unwrap()];
+        // Only the notes say that a heartbeat came after the release.
+        assert!(list.confirmed_age_s.unwrap() < list.age_s.unwrap() && status.heartbeat_age_s.is_some(), "{status:?}");
     }
 
     fn goes_on(&self) {
@@ -110,6 +126,7 @@ fn what_each_release_stored_opens_whole_and_goes_on() {
     // One after another, since each budget is named after the same port.
     for release in ["5574b7b", "007dd0e", "c62db97", "3f2bd40", "c853730", "8e85c00"] {
         println!("{release}");
+        Upgraded::from(release).has_its_ages();
         let upgraded = Upgraded::from(release);
         upgraded.has_its_whole_log();
         upgraded.has_its_whole_device();
