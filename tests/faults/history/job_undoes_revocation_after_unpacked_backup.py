@@ -1,7 +1,7 @@
 """A backup of the issuer's directory and its job's policy file is older than a revocation. It is unpacked in place with `tar -x`,
 which leaves later files alone. The spare has survived. Then the hourly job publishes its file.
 
-By the changelog the job is refused, since the directory went back to before a revocation that its spare remembers. Instead the
+The job must be refused, since the directory went back to before a revocation that its spare remembers. Instead the
 truck gives the revocation up, and status passes. `--control` removes the directory before it unpacks the backup.
 """
 

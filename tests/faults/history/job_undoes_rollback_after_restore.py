@@ -1,7 +1,7 @@
 """The issuer's directory and its job's policy file come back from a backup in which the file is a bad one. It had been undone since,
 by an urgent rollback as in runbook 2. The spare has survived. Then the hourly job publishes its file.
 
-By the changelog the job is refused, since the directory went back to before an urgent release that its spare remembers. Instead the
+The job must be refused, since the directory went back to before an urgent release that its spare remembers. Instead the
 truck runs the bad bundle again, and status passes. `--control` loses the spare too.
 """
 

@@ -1,4 +1,4 @@
-"""Right: a dropped delegate's revocation that is heard afterwards stops routine publications (CHANGELOG.md; I6).
+"""Right: a dropped delegate's revocation that is heard afterwards stops routine publications (I6).
 The delegate is removed by a plain rotation, and the issuer's own key is revoked later. Then the link to the gateway comes up.
 With --control the revoke comes before the removal.
 Usage: SCRIPT DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""
