@@ -4,7 +4,7 @@ use std::fs;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
-use driftcast::link::control::{Control, Terms, split_gaps};
+use driftcast::link::control::{Control, PUSH_BYTES, Terms, split_gaps};
 use driftcast_core::statement::{Head, Kind};
 use driftcast_core::wire::{Part, PeerState, SEAL_BYTES, parts};
 
@@ -187,6 +187,20 @@ fn a_gateway_without_an_api_asks_nothing_and_is_told_of_no_rejection() {
 
 #[test]
 fn a_truck_brings_a_crowded_gateway_that_has_lost_the_issuer_what_another_has_pushed() {
+    let mut first = None;
+    wait_until("one push brings the whole release", || {
+        first = first_frame_to_a_crowded_gateway();
+        first.is_some()
+    });
+    let first = first.unwrap();
+    assert!(
+        matches!(Control::parse(&first), Some(Control::Keepalive { .. })),
+        "it does not offer the release unasked: {first:?}"
+    );
+}
+
+/// `None` if the other gateway was so slow that it sent the statement without its bytes. A truck then rightly asks both.
+fn first_frame_to_a_crowded_gateway() -> Option<Vec<u8>> {
     let (site, _daemon) = Site::open();
     let ([cut_off, truck], at) = (["cut-off", "truck"].map(|name| site.fleet.device(name)), address());
     for device in [&cut_off, &truck] {
@@ -196,21 +210,26 @@ fn a_truck_brings_a_crowded_gateway_that_has_lost_the_issuer_what_another_has_pu
     }
     let _cut_off = cut_off.start(&[udp(at, &[])]);
     admit_idlers(at, 2_100);
-    let nat_at = address();
-    let nat = Balancer::new(nat_at, at);
-    let _truck = truck.start(&[format!("udp://127.0.0.1:0?peer={nat_at}&peer={}&nat=10m", site.at)]);
+    let (nat_at, other_at) = (address(), address());
+    let (nat, other) = (Balancer::new(nat_at, at), Balancer::new(other_at, site.at));
+    let _truck = truck.start(&[format!("udp://127.0.0.1:0?peer={nat_at}&peer={other_at}&nat=10m")]);
     let is_crowded = |frame: &Vec<u8>| matches!(Control::parse(frame), Some(Control::Reply { is_crowded: true, .. }));
     wait_until("the gateway says that it is crowded", || nat.state().down.iter().any(is_crowded));
-    wait_for_silence(&nat);
+    // A truck is also silent between its probes of a gateway that has stopped answering.
+    wait_until("its last keepalive is answered", || {
+        wait_for_silence(&nat);
+        !nat.state().awaits_reply
+    });
+    other.state().down.clear();
     site.revoke(1);
     cut_off.wait_for("list", &list(1));
     let is_heartbeat =
         |part: Part<'_>| matches!(part, Part::Head(head) if Head::parse(head).unwrap().kind == Kind::Heartbeat);
-    let first = nat.state().up.iter().find(|(_, frame)| !parts(frame).any(is_heartbeat)).unwrap().1.clone();
-    assert!(
-        matches!(Control::parse(&first), Some(Control::Keepalive { .. })),
-        "it does not offer the release unasked: {first:?}"
-    );
+    let is_news = |frame: &&Vec<u8>| !parts(frame).any(is_heartbeat);
+    let news = other.state().down.iter().find(is_news).unwrap().clone();
+    let is_whole = matches!(Control::parse(&news), Some(Control::Push { count: 1, .. }))
+        && parts(&news[PUSH_BYTES..]).any(|part| matches!(part, Part::Shard(_)));
+    is_whole.then(|| nat.state().up.iter().map(|(_, frame)| frame).find(is_news).unwrap().clone())
 }
 
 #[test]

@@ -23,6 +23,8 @@ pub struct State {
     /// What the clients have sent, and what they have been sent.
     pub up: Vec<(SocketAddr, Vec<u8>)>,
     pub down: Vec<Vec<u8>>,
+    /// Whether a keepalive has gone up since the last reply came down.
+    pub awaits_reply: bool,
 }
 
 impl Balancer {
@@ -51,6 +53,7 @@ fn carry(front: &UdpSocket, gateway: SocketAddr, wanted: &Weak<Mutex<State>>) {
         let mut state = state.lock().unwrap();
         while let Ok((len, client)) = front.recv_from(&mut buffer) {
             state.up.push((client, buffer[..len].to_vec()));
+            state.awaits_reply |= matches!(Control::parse(&buffer[..len]), Some(Control::Keepalive { .. }));
             if state.forgets {
                 sessions.clear();
             }
@@ -71,6 +74,7 @@ fn carry(front: &UdpSocket, gateway: SocketAddr, wanted: &Weak<Mutex<State>>) {
                 }
                 if !state.stuck.contains(client) {
                     let _ = front.send_to(&frame, client);
+                    state.awaits_reply &= !matches!(Control::parse(&frame), Some(Control::Reply { .. }));
                     state.down.push(frame);
                 }
             }
