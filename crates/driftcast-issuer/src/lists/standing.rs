@@ -7,9 +7,9 @@ use super::book::Book;
 use super::coverage::{Coverage, Era, Known};
 use super::refusal::Doubt;
 use crate::history::{Mark, Source};
-use crate::replica::ledger::Ledger;
+use crate::replica::ledger::{Ledger, Verdict};
 use crate::replica::machine::Machine;
-use crate::replica::state::Entry;
+use crate::replica::state::{Entry, State};
 
 /// Whether a class is a part of a list. A release that was only heard may be a thief's, so it counts only if the log has
 /// none.
@@ -38,6 +38,15 @@ pub(super) fn unlogged<'a>(ledger: &'a Ledger, class: &'a ClassName) -> impl Ite
     heads.map(|head| (head, history.marks[head])).filter(|(_, source)| *source != Source::Log)
 }
 
+/// The bypassed sides that the log lacks, and whose keys still count. Any other needs no operator: what only that side had
+/// is signed again from the log, or was a suspected thief's.
+pub(crate) fn awaited_sides(state: &State, class: &ClassName) -> Vec<Mark> {
+    let (history, revoked_in) = (state.history(class), state.revocations.last().copied().unwrap_or(0));
+    let is_unlogged = |side: &&Mark| history.marks.get(*side).is_some_and(|source| *source != Source::Log);
+    let unlogged = history.bypassed.iter().filter(is_unlogged);
+    unlogged.filter(|side| side.rank.version.epoch() >= revoked_in).cloned().collect()
+}
+
 /// The base, or the urgent part.
 pub(super) struct Part<'a> {
     pub class: &'a ClassName,
@@ -52,7 +61,11 @@ pub(super) struct Part<'a> {
 impl<'a> Part<'a> {
     fn of(ledger: &'a Ledger, class: &'a ClassName, era: Era, may_be_vouched_for: bool) -> Self {
         let own = ledger.own(class).filter(|(_, own)| own.is_list);
-        let has_rivals = ledger.classes.get(class).is_some_and(|verdict| !verdict.outcome.rivals().is_empty());
+        // Another base would leave those as they are, whereas an urgent release answers for every bypassed side.
+        let awaited = if class.list_of().is_none() { awaited_sides(&ledger.state, class) } else { Vec::new() };
+        let has_rivals = ledger.classes.get(class).is_some_and(|Verdict { outcome, .. }| {
+            !outcome.obstacles.is_empty() || outcome.losers.iter().any(|loser| !awaited.contains(loser))
+        });
         let is_restored = may_be_vouched_for && ledger.state.restores.may_lack_release(class);
         Self {
             class,

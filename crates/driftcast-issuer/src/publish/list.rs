@@ -5,7 +5,6 @@ use driftcast_format::{Bytes, ClassName, MAX_CLASSES, Timestamp};
 
 use super::{Content, Decision, Start};
 use crate::clock::Moment;
-use crate::history::{Mark, Source};
 use crate::lists::coverage::{Coverage, Known};
 use crate::lists::{ListRefusal, standing};
 use crate::replica::arrivals::Evidence;
@@ -45,10 +44,9 @@ impl ListPart {
 
     /// Comes after the state has got the file's release.
     pub(super) fn enter(&self, state: &mut State, release: &Release) {
-        // A side that it has replaced needs no operator, since what only that side had is signed again from the log.
+        let awaited = standing::awaited_sides(state, &release.class);
         let history = &mut state.classes.entry(release.class.clone()).or_default().history;
-        let is_logged = |side: &Mark| history.marks.get(side).is_none_or(|source| *source == Source::Log);
-        history.accepted.extend(history.bypassed.extract_if(.., is_logged).map(|side| side.id()));
+        history.accepted.extend(history.bypassed.extract_if(.., |side| !awaited.contains(side)).map(|side| side.id()));
         state.cover(&release.class, &release.sha256, self.coverage.as_ref(), Some(&self.known));
     }
 }
