@@ -6,7 +6,7 @@ import json
 import os
 import time
 
-from rigs.mirrors import FAST_CLOCK, LINK, SPEED
+from rigs.mirrors import FAST_CLOCK, LINK, SPEED, paused
 from rigs.rollbacks import issuers_run_earlier
 from rigs.web import web
 from rigs.wires import CONTROL, device, done, fleet, has, issuer, need, publish, run, until
@@ -16,10 +16,12 @@ fleet(), run(f"issuer rotate iss --delegate {run('issuer keygen delegate.key').s
 publish("list", b"good", "--urgent")
 good = json.loads(run("issuer log iss --json").splitlines()[-1])["version"]
 publish("list", b"bad"), issuer("udp://127.0.0.1:7400", more="--mirror mirror")
-device("truck", LINK + "?budget=500kB", env=FAST_CLOCK)
+truck = device("truck", LINK + "?budget=500kB", env=FAST_CLOCK)
 need(until(lambda: has("truck", "list", b"bad"), 60), "the bad release did not come")
 for _ in range(8):
-    publish("maps", os.urandom(60_000)), time.sleep(3)
+    with paused(truck):
+        publish("maps", os.urandom(60_000))
+    time.sleep(3)
 need(until(lambda: "holding back" in run("device status truck"), 30), "the budget is not spent")
 # Its polls use up the budget's upkeep.
 time.sleep(1200 / SPEED)
