@@ -15,3 +15,6 @@
 - **Cost.** While another writer has precedence, a revocation's commit can take 1 s longer.
 - **What is left.** [Other machines of a bucket](slow-publisher-loses-in-a-bucket.md) give way only with routine publications, and 3f2bd40 never. Nor do urgent ones for over a second. A writer
   that always loses to those still fails after 200 tries.
+- **Seen again** by `bench/promises.py --bucket`, on 32 cores at a load of about 440, where a small publication took 3.6 s and up to 37. Two publications of the large class were not done after the
+  checker's 120 s, and one of them was urgent. Every other check of that run held. The urgent one had said that other writers kept coming first, and a revocation of another class was signed
+  every 3 s meanwhile. That fits the limit above, but its transactions were not traced. A longer wait would delay each small revocation behind a large one, so the limit stays, and is a known issue.
