@@ -225,7 +225,13 @@ impl Visit<'_> {
         self.row.progress.note_sent(self.limits.now, push.traffic);
     }
 
+    /// In a crowd the guest is called, and its report draws the link. Links whose guests never report would take the
+    /// turns of the others. One that holds back may not be able to pay for a report.
     fn ask_for_debt(&mut self) -> Option<Guest> {
+        if self.bulletin.is_crowded && !self.row.habits.holds_back {
+            self.call();
+            return None;
+        }
         let traffic = self.debt().map_or(Traffic::Ordinary, Debt::traffic);
         self.ask_for_link(traffic)
     }

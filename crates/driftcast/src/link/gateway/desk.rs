@@ -197,8 +197,8 @@ impl Desk {
         (sweep.end, sweep.rows) = (end, rows);
         let mut sweeps = locked(&self.shared.sweeps);
         let bytes = self.outbox.wire_bytes - before_bytes;
-        sweeps.pacer.spend(now, bytes, rate_bps);
-        sweeps.owed_bytes = sweeps.owed_bytes.saturating_sub(bytes);
+        let left_bytes = sweeps.spend(now, bytes, rate_bps);
+        sweeps.owed_bytes = sweeps.owed_bytes.saturating_sub(bytes - left_bytes);
         sweeps.give_back(sweep);
         true
     }

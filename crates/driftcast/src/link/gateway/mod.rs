@@ -236,6 +236,11 @@ impl Gateway {
         report.too_old_peers += counts.too_old_peers;
     }
 
+    /// Has the desks leave room for urgent frames that a link has sent.
+    pub fn note_linked(&self, bytes: usize) {
+        locked(&self.shared.sweeps).note_linked(bytes, self.shared.config.rate_bps);
+    }
+
     /// How many guests it has, with those that have a link.
     pub fn rows(&self) -> usize {
         self.shared.rows.count()

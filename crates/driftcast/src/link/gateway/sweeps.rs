@@ -8,6 +8,8 @@ use driftcast_core::pace::Pacer;
 use super::rows::SHARDS;
 
 const NEVER: Uptime = Uptime(u64::MAX);
+/// The desks make up for no more of the links' bytes than the rate carries in this time, or else their last frames.
+const LINKED_US: u64 = 10_000;
 
 pub struct Sweep {
     pub shard: usize,
@@ -73,6 +75,8 @@ pub struct Sweeps {
     pub pacer: Pacer,
     /// What urgent sweeps send before the next symbols that a guest has drawn may pass them.
     pub owed_bytes: usize,
+    /// The urgent bytes that links have sent, and for which the desks have yet to leave room.
+    linked_bytes: usize,
     /// The serial of the newest state.
     serial: u32,
 }
@@ -81,7 +85,7 @@ impl Default for Sweeps {
     fn default() -> Self {
         let slots =
             [(); 2].map(|()| std::array::from_fn(|_| Slot { due_at: NEVER, state: State::Between, settled: 0 }));
-        Self { slots, firsts: [(NEVER, 0); 2], pacer: Pacer::default(), owed_bytes: 0, serial: 0 }
+        Self { slots, firsts: [(NEVER, 0); 2], pacer: Pacer::default(), owed_bytes: 0, linked_bytes: 0, serial: 0 }
     }
 }
 
@@ -98,6 +102,20 @@ impl Sweeps {
         let (kind, slot) = (kind_of(traffic), &mut self.slots[kind_of(traffic)][shard]);
         slot.due_at = slot.due_at.min(at);
         self.firsts[kind] = self.firsts[kind].min((slot.turn(), shard));
+    }
+
+    /// Notes urgent frames that a link has sent. Links have only the rate that the desks leave.
+    pub fn note_linked(&mut self, bytes: usize, rate_bps: u64) {
+        let most_bytes = (rate_bps / 8_000 * (LINKED_US / 1_000)).try_into().unwrap_or(usize::MAX);
+        self.linked_bytes = self.linked_bytes.min(most_bytes).saturating_add(bytes);
+    }
+
+    /// Counts pushes or drawn symbols, and leaves the links up to half as much again. Returns what it has left them.
+    pub fn spend(&mut self, now: Uptime, bytes: usize, rate_bps: u64) -> usize {
+        let left_bytes = self.linked_bytes.min(bytes / 2);
+        self.linked_bytes -= left_bytes;
+        self.pacer.spend(now, bytes + left_bytes, rate_bps);
+        left_bytes
     }
 
     /// When a sweep may next go on.

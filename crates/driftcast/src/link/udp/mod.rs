@@ -141,6 +141,9 @@ impl Udp {
     fn send_frames(&mut self, wiring: &mut Wiring, to: LinkId, frames: &[&[u8]], traffic: Traffic) {
         let (Some(port), Some(id)) = (&mut self.port, self.table.of_link(to)) else { return };
         let sent = self.table.update(wiring, id, |peer, wiring| peer.send(wiring, port, frames, traffic));
+        if let Some(pool) = self.pool.as_ref().filter(|_| traffic == Traffic::Urgent) {
+            pool.gateway.note_linked(frames.iter().map(|frame| frame.len()).sum());
+        }
         if sent.is_some_and(|sent| sent.is_err_and(|error| datagram::is_too_long(&error))) {
             // A router has reported a narrower path.
             self.table.check_route(wiring, port, id);

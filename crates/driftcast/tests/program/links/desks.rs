@@ -7,10 +7,11 @@ use driftcast::link::control::{Control, PUSH_BYTES, REPLY_BYTES, Terms, after_re
 use driftcast::link::gateway::{Bulletin, MAX_ROWS, Pass, Target};
 use driftcast::link::picks::Picks;
 use driftcast::link::seal::{Seal, marked_id};
-use driftcast_core::Bytes;
 use driftcast_core::node::{JobKind, LinkConfig, LinkId, Quiet};
+use driftcast_core::pace::Pacer;
 use driftcast_core::parcel::Parcel;
 use driftcast_core::wire::{Part, PeerState, parts};
+use driftcast_core::{Bytes, Uptime};
 use driftcast_issuer::Change;
 
 use crate::checks::gateway::{Office, SEAL, WIRE, guest};
@@ -369,6 +370,50 @@ fn a_truck_that_takes_no_push_is_given_a_link() {
         yard.trucks[1].keep_alive(&mut yard.office);
     }
     assert!(matches!(yard.trucks[1].passes[..], [Pass::Open(_)]));
+}
+
+#[test]
+fn in_a_crowd_such_a_truck_is_called_and_only_its_report_draws_the_link() {
+    let mut yard = Yard::new();
+    let shared = yard.office.shared.clone();
+    shared.publish(Bulletin { is_crowded: true, ..Bulletin::clone(&shared.bulletin()) });
+    yard.trucks[1].is_deaf = true;
+    yard.publish(400, true);
+    for _ in 0..6 {
+        yard.run(6);
+        yard.office.sent.clear();
+        yard.trucks[1].keep_alive(&mut yard.office);
+    }
+    assert_eq!(yard.trucks[1].passes, []);
+    let answers = std::mem::take(&mut yard.office.sent);
+    answers.iter().for_each(|(_, frame)| yard.trucks[1].hear(&mut yard.office, frame));
+    let (truck, mut report) = (&mut yard.trucks[1], Vec::new());
+    truck.station.node.poll_frame(truck.station.now, truck.link, &mut report).unwrap();
+    assert!(matches!(yard.office.take(guest(1), &report), Some(Pass::ToLink(_))));
+}
+
+/// Links may send whenever the whole rate is not used up, and pushes as their own pacer allows.
+#[test]
+fn endless_pushes_leave_urgent_links_a_third_of_the_rate_and_only_while_those_use_it() {
+    let (shared, rate_bps) = (Yard::new().office.shared.clone(), 2_000_000);
+    let (mut sweeps, mut uplink) = (shared.sweeps.lock().unwrap(), Pacer::default());
+    let percents = [(100, true), (110, false)].map(|(second, are_links_busy)| {
+        let mut bytes = [0; 2];
+        for now in (second * SECOND..(second + 10) * SECOND).step_by(100).map(Uptime) {
+            if sweeps.pacer.free_at() <= now {
+                sweeps.spend(now, 500, rate_bps / 16 * 15);
+                uplink.spend(now, 500, rate_bps);
+                bytes[0] += 500;
+            }
+            if are_links_busy && uplink.free_at() <= now {
+                sweeps.note_linked(1_400, rate_bps);
+                uplink.spend(now, 1_400, rate_bps);
+                bytes[1] += 1_400;
+            }
+        }
+        bytes.map(|bytes| bytes * 80 / rate_bps)
+    });
+    assert_eq!(percents, [[62, 37], [93, 0]]);
 }
 
 #[test]

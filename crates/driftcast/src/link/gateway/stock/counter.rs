@@ -193,7 +193,7 @@ impl Counter {
         self.batch.fill(&mut errand.runs, errand.customer.mtu.into(), most_bytes);
         self.current = (!errand.runs.is_empty()).then_some((errand, is_urgent));
         let (bytes, mut sweeps) = (wire_bytes(&self.batch, target), locked(&self.shared.sweeps));
-        sweeps.pacer.spend(now, bytes, rate_bps);
+        sweeps.spend(now, bytes, rate_bps);
         sweeps.owed_bytes += if is_urgent_due { bytes * PUSHED_TIMES[usize::from(is_urgent)] } else { 0 };
         Some((target, &self.batch))
     }
