@@ -54,6 +54,8 @@ def check(E):
     def born(l):  # by the true clock, at the earliest
         t, e = l['issued_unix_ms'] / 1e3, dated.get((l['class'], l['issued_unix_ms'])); return t if not skews else K['run'][0]['t'] if not e else e['t0']
     def forked(c, t): return c == 'dis' or lately(['brestore'], t, t) or any(x['c'] == c and x['alone'] and x['t0'] <= t <= x['t1'] + 40 for x in decides) or any(f['kind'] in ('irestore', 'ifloor') and f['t0'] < t and (f['d'] == 'M') == (c == 'maps') and any(g['kind'] == ('ifloor' if f['kind'] == 'irestore' else 'irestore') and g['d'] == f['d'] and g['t0'] < t for g in K['healed']) for f in K['healed'])
+    def is_hidden(l, t):  # made without the bucket, which its machine has had back for under 2 s
+        e = dated.get((l['class'], l['issued_unix_ms'])); return e and e['alone'] and not any(not x['on'] and e['m'] in x['who'] and e['t1'] < x['t'] < t - 2 for x in K['outage'])
     for c, vs in rel.items():
         for v, l in vs.items():
             p = before(c, v); was = p and p.get('rollout')
@@ -66,7 +68,9 @@ def check(E):
             elif (c, v) not in ack:
                 cause = [e for e in decides if e['note'] == l.get('note')]
                 if cause: claim('I3 I9 a refused or dry command publishes nothing', not cause[0]['dry'] and (cause[0]['rc'] < 0 or 'is saved' in cause[0]['err'] or 'may have been saved' in cause[0]['err']), cause[0], (cause[0]['err'], l))
-                else: claim('R4 R6 the issuer releases only a standing schedule, on its date', bool(was) and was['sha256'] == l['sha256'] and terms(was)[0] == 100 and 0 < terms(was)[2] <= l['issued_unix_ms'] / 1e3, l, p)
+                else:
+                    known = vs.get(max((w for w, o in vs.items() if w < v and not is_hidden(o, (v & (1 << 40) - 1) / 100)), default=0), {}).get('rollout')
+                    claim('R4 R6 the issuer releases only a standing schedule, on its date', any(x and x['sha256'] == l['sha256'] and terms(x)[0] == 100 and 0 < terms(x)[2] <= l['issued_unix_ms'] / 1e3 for x in (was, known)), l, p)
     outages = [(e['t'], next((f['t'] for f in K['outage'] if not f['on'] and f['t'] > e['t']), INF), e['who']) for e in K['outage'] if e['on']]
     def in_outage(e): return any(a <= e['t1'] and e['t0'] <= b + .1 and e['m'] in who for a, b, who in outages)
     def is_full(e): return any(f['kind'] == 'ifull' and f['d'] == e.get('m', e.get('d', 'A')) and f['t0'] < e['t1'] and e['t0'] < f['t'] for f in K['healed'])
@@ -120,7 +124,7 @@ def check(E):
         if e['rc'] > 0 and '--if-version' in e['err'] and e['op'] == 'publish':
             if re.search('reverses|only overheard', e['err']): claim('E2 only a file without --if-version is held against a revocation', not e['base'] and any(l['urgent'] for l in rel[e['c']].values()), e, e['err']); continue
             claim('E1 --if-version is otherwise refused only in a conflict or after a restore', may_have_missed(e) or any(x['c'] == e['c'] and x['t0'] < e['t1'] for x in alone) or revoked(e['c'], e['t0'], e['t1']), e, e['err']); continue
-        if e['rc'] > 0 and e['named']:
+        if e['rc'] > 0 and e['named'] and not ('a revocation that is unknown here' in e['err'] and e['named'] == list(e['undo'])):  # that refusal repeats the command
             claim('I7 I10 a refused rollback names revocations that it would undo', e['op'] == 'rollback' and (forked(e['c'], e['t1']) or all(v not in rel[e['c']] or v > e['target'] and rel[e['c']][v]['urgent'] or any(x['c'] == e['c'] for x in alone) for v in e['named'])) and not set(e['named']) <= set(e['undo']), e, e['err']); continue
         if e['rc'] > 0 and 'a revocation that is unknown here' in e['err']:
             claim('I10 only a signer that may have missed a revocation is refused a rollback', e['urgent'] and not e['unheard'] and (may_have_missed(e) or 'is silent' in e['err'] and lately(SILENCERS, e['t0'] - 5, e['t1'])) and '--unheard' in e['err'], e, e['err']); continue
@@ -255,6 +259,7 @@ def check(E):
         l = rel[c][v]; return min((a['t1'] for a in acked if a['c'] == c and not (a['alone'] and is_unawaited(a)) and not lost(a) and not any(x['kind'] == 'rival' and x['routine'] == a['got'] and x['urgent']['version'] == v for x in K['forgotten']) and a['t0'] > born(l) and a['got']['version'] > v), default=INF)
     superseded_at = functools.cache(superseded_at)
     def has_never_run(d, t): since = max(x['t'] for x in K['enrol'] if x['d'] == d and x['t'] < t); return not any(x['d'] == d and since < x['t'] < t - 1 for x in K['ready'] + K['import'])  # it has yet to save what it knows of its clock
+    def has_lost_clock(d, t): since = max(x['t'] for x in K['enrol'] if x['d'] == d and x['t'] < t); return during(d, ('restore',), since, min(t, since + 70))  # its DATA went back before its first heartbeat, at which the floor gets a copy
     def may_be_forgotten(c, v):  # whether the last revocation up to this version was made while its signers were apart
         u = rel[c].get(max((w for w, l in rel[c].items() if w <= v and l['urgent'] and not l['resigned'] and 'general' not in l), default=0)); thefts = [x['t'] for x in K['stolen'] if x['got'] == u]
         return bool(u) and (bool(thefts) or apart(c, dated.get((c, u['issued_unix_ms']), dict(t1=born(u)))['t1']))
@@ -289,7 +294,8 @@ def check(E):
             if not l: continue
             claim('T3 current is the newest known', s['state'] != 'current' or s['newest_version'] == v, e, c); t = l['issued_unix_ms'] / 1e3
             claim('T2 age is not too low', s['age_s'] is None or e['t0'] - t - .02 <= s['age_s'] or bool(skews) and e['t0'] - dated.get((c, l['issued_unix_ms']), e)['t1'] - .02 <= s['age_s'], e, (c, e['t0'] - t, g['clock'], g['daemon'], s))
-            if s['age_s'] is None and has_never_run(d, e['t0']): pass
+            is_arriving = e['via'] == 'cli' and e['t0'] < (s['active_since_unix_s'] or 0) < e['t1']  # the command has read the bundle before the daemon saved when that came
+            if s['age_s'] is None and (has_never_run(d, e['t0']) or g['clock'] == 'unknown' and has_lost_clock(d, e['t1']) or is_arriving): pass
             elif not skew(e['t1'], 1) and not wrong(d, e['t1'], 1) and not wrong(d, e['t1'], -1): claim('T2 age is known and not too high', s['age_s'] is not None and s['age_s'] <= e['t1'] - t + 1, e, (c, e['t1'] - t, g['clock'], s))
             if s['confirmed_age_s'] is not None: claim('T3 confirmed only while newest', e['t0'] - s['confirmed_age_s'] <= superseded_at(c, v) + .02 + min(skew(superseded_at(c, v), 1, c), 90), e, (c, s, superseded_at(c, v)))
         if g.get('faults') is not None and not during(d, ('reload',), e['t0'], e['t1']):
@@ -303,7 +309,7 @@ def check(E):
         for name, v in e['got'].items():
             if v and re.match('bundle_(rejected|disputed)', name): claim('C9 the metric fault', e['got'].get('fault' + name[name.index('{'):]) == 1, e, name)
             if m := re.match(r'bundle_version{class="(.*)"}', name):
-                l = rel[m[1]].get(int(v)); claim('C9 metrics', l and e['t0'] - .02 <= e['got'].get(f'bundle_age_seconds{{class="{m[1]}"}}', INF) + l['issued_unix_ms'] / 1e3 <= (INF if skew(e['t1'], 1) or wrong(e['d'], e['t1'], 1) or wrong(e['d'], e['t1'], -1) else e['t1'] + 1), e, name)
+                l = rel[m[1]].get(int(v)); claim('C9 metrics', l and (f'bundle_age_seconds{{class="{m[1]}"}}' not in e['got'] and has_lost_clock(e['d'], e['t1']) or e['t0'] - .02 <= e['got'].get(f'bundle_age_seconds{{class="{m[1]}"}}', INF) + l['issued_unix_ms'] / 1e3 <= (INF if skew(e['t1'], 1) or wrong(e['d'], e['t1'], 1) or wrong(e['d'], e['t1'], -1) else e['t1'] + 1)), e, name)
                 if l: seen[e['d'], m[1]].append((e['t0'], e['t1'], int(v), l['sha256'], e))
     for e in K['bundle']:
         if e['code'] == 200: claim('C6 ETag is the hash of the body', e['sha'] == e['etag'] != e['asked'], e)
@@ -323,13 +329,15 @@ def check(E):
                 claim('R1 a staged bundle is active only in its stage', any(in_stage(d, t1, l['rollout'], born(l)) for l in ways), e, (c, ways[-1]))
                 if any(terms(l['rollout'])[2] for l in ways): claim('R6 T7 a scheduled bundle is never early', any(terms(l['rollout'])[2] <= t1 + skew(t1, 1, c) for l in ways), e, (c, ways[-1]))
             wiped = max((y for x, y, _ in spans[d, 'wipe'] if y < t1), default=0)
-            # `/status` and the metrics may trail `active/` by one sync, so a file is held against them only after 1 s
-            prior = [p for p in done[-60:] if wiped < p[0] < t0 - (1 if (e['k'] in ('status', 'metrics') or h is None) and p[2]['k'] in ('file', 'bundle') else 0)]
+            # `/status` and the metrics may trail `active/` by one sync, so a file is held against them only after 1 s. So is `device status`, which reads the files
+            prior = [p for p in done[-60:] if wiped < p[0] < t0 - (1 if (e['k'] in ('status', 'metrics') or h is None) and p[2]['k'] in ('file', 'bundle') or p[2].get('via') == 'cli' and (e['k'] == 'metrics' or e.get('via') == 'api') else 0)]
             top = max(prior, key=lambda p: (p[1], p[0]), default=(0, 0, None)); fits = [w for w, t in by_sha[h] if w >= top[1] and t <= t1 and v in (None, w)]
             if h: claim('B2 D2 never backward', bool(fits), e, (c, v, [w for w, _ in by_sha[h]], top[:2], top[2] and top[2]['k']))
             elif top[1]:
                 held = max((p for p in prior if p[3]), key=lambda p: p[0], default=None)
-                if held: claim('B4 D1 what was active stays', bool(fits) or False in taken(d, c, held[0], t1) or during(d, ('damage', 'restore', 'floor'), held[0] - 30, t1, c) or floorless(d, t1) and any(x['d'] == d and held[0] < x['t'] < t1 for x in K['stopping']), e, (c, held[:2], held[2]['k'], e['got']['classes'][c] if e['k'] == 'status' else ''))
+                # a daemon that was stopped between an activation's commit and its rename leaves the old file, for which status gives no version
+                cut_short = held and e['k'] == 'status' and e['got']['daemon'] != 'running' and e['got']['classes'][c]['state'] == 'recovering' and during(d, ('kill', 'pause', 'clock', 'full', 'upgrade'), t0, t1) and max((o for o in obs if o[4]['k'] == 'file' and o[1] < t1), key=lambda o: o[1], default=[0] * 4)[3] == held[3]
+                if held: claim('B4 D1 what was active stays', bool(fits) or cut_short or False in taken(d, c, held[0], t1) or during(d, ('damage', 'restore', 'floor'), held[0] - 30, t1, c) or floorless(d, t1) and any(x['d'] == d and held[0] < x['t'] < t1 for x in K['stopping']), e, (c, held[:2], held[2]['k'], e['got']['classes'][c] if e['k'] == 'status' else ''))
             if fits and h: done.append((t1, fits[0], e, h))
         mine = sorted((o for o in obs if o[4]['k'] == 'file'), key=lambda o: o[1])
         for a, b in zip(mine, mine[1:] + [(last,)]):
@@ -463,9 +471,11 @@ def check(E):
         claim('A6 approve shows the note', e['note'] in e['shown'], e)
         for x in K['ilog']:
             if x['t1'] < e['t']: claim('A5 a proposal publishes nothing before submit', all(l.get('note') != e['note'] for l in x['lines']), e)
+    def published(l):  # a command that loses a race signs again, with a version that has that later time
+        signed, a = (l['version'] & (1 << 40) - 1) / 100, ack.get((l['class'], l['version'])); return [born(l)] + [signed] * bool(a and a['t0'] < signed < a['t1'])
     for e in K['coverage']:
         for x in e['rows'] if e['final'] and not skews and not [s for s in K['start'] if s['d'] == 'g2' and s['t'] < e['t']][-1]['earlier'] else ():  # 0.2.0 times a repeat from its arrival
-            if x.get('since') is not None and x['version'] in rel[x['c']]: claim('V5 the report counts from publication', e['t0'] - 2 <= born(rel[x['c']][x['version']]) + x['since'] <= e['t1'] + 2, e, x)
+            if x.get('since') is not None and x['version'] in rel[x['c']]: claim('V5 the report counts from publication', any(e['t0'] - 2 <= t + x['since'] <= e['t1'] + 2 for t in published(rel[x['c']][x['version']])), e, x)
     # ---- a small revocation in a quiet fleet. "At once" is 15 s here, for a busy machine; a reader of static files polls every 3 s
     for e in K['ping']:
         d = e['d']; name = 'G6 a restarted gateway reaches its trucks' if e['why'] == 'restart' else 'T1 no clock blocks a release' if d[0] == 'w' else 'I1 a linked gateway is current within seconds' if d[0] == 'g' else 'M2 a reader hears at its next poll' if d[0] in 'hx' else 'G1 G4 a guest gets a release at once' if d[0] in 'ij' else 'B11 L2 relays pass a revocation on'
@@ -542,7 +552,7 @@ def doctor(E, base):
             'D7 a move to another disk keeps each bundle': lambda F: after(F, 'adopt'), 'D7 adopt works': lambda F: pick(F, lambda e: e['k'] == 'rotate').update(k='adopt', d='g0', rc=1),
             'A6 approve shows the note': lambda F: pick(F, kind('approved')).update(shown=''), 'A5 a proposal publishes nothing before submit': lambda F: pick(F, kind('ilog'), 0)['lines'].append(dict(note=pick(F, kind('approved'), .999)['note'])),
             'V5 the report counts from publication': lambda F: report(F, lambda x: x.get('since') is not None).update(since=1e4)})
-    if ids := sys.argv[sys.argv.index('--doctor') + 1:]: lies = {k: v for k, v in lies.items() if k.split()[0] in ids}
+    if ids := sys.argv[sys.argv.index('--doctor') + 1:]: lies = {k: v for k, v in lies.items() if k.split()[0] in ids or k.partition(' / ')[2] in ids}
     global tell
     def tell(name):
         try: lies[name](E)

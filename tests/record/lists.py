@@ -10,6 +10,7 @@ import argparse
 import contextlib
 import fcntl
 import glob
+import hashlib
 import http.client
 import importlib
 import json
@@ -26,7 +27,7 @@ import time
 import traceback
 import urllib.parse
 
-ALL = 'kill,term,pause,cut,power,restore,backup,floor,lose,outage,flaky,brestore,rotate,revoke,damage,nodata,full,clock,snapshot,theft,evict'
+ALL = 'kill,term,pause,cut,power,restore,backup,floor,lose,outage,flaky,brestore,rotate,revoke,damage,nodata,full,clock,snapshot,theft,evict,wipe,bempty'
 ap = argparse.ArgumentParser()
 ap.add_argument('program'), ap.add_argument('record'), ap.add_argument('--bucket', action='store_true')
 ap.add_argument('--seed', type=int, default=1), ap.add_argument('--load', type=float, default=60), ap.add_argument('--faults', default=ALL)
@@ -74,7 +75,11 @@ class Line:
 
     def accept(s):
         while True:
-            near, far = s.server.accept()[0], socket.create_connection(('127.0.0.1', int(S3['AWS_ENDPOINT_URL'].rpartition(':')[2])))
+            near = s.server.accept()[0]
+            try:
+                far = socket.create_connection(('127.0.0.1', int(S3['AWS_ENDPOINT_URL'].rpartition(':')[2])))
+            except ConnectionRefusedError:  # the server is stopped first at the end
+                return
             [end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1) for end in (near, far)]
             thread(s.carry, near, far, lambda: s.rule()), thread(s.carry, far, near, lambda: None)
 
@@ -122,12 +127,12 @@ class Machine:
         assert command.returncode == 0, (s.name, words, error)
         return said
 
-    def ask(s, method, path, body=None, **headers):
+    def ask(s, method, path, body=None, reads=True, **headers):
         connection = http.client.HTTPConnection('127.0.0.1', s.port, timeout=20)
         try:
             connection.request(method, path, body and json.dumps(body), {'Authorization': f'Bearer {TOKEN}'} | headers)
             reply = connection.getresponse()
-            return reply.status, json.loads(reply.read())
+            return reply.status, json.loads(reply.read()) if reads else {}
         except (OSError, http.client.HTTPException):
             return 0, {}
         finally:
@@ -167,16 +172,19 @@ def path_of(one):
     return '/lists/cards/' + urllib.parse.quote(one, safe='')
 
 
-def read_state(r):
+def read_state(r, one):
     m, t0 = r.choice(ISSUERS), now()
-    got = m.ask('GET', path_of('x'))[1]
-    return 'state' in got and dict(tag=got['state'], by=m.name, s0=t0, s1=now(), alone=got['only_here'])
+    got = m.ask('GET', path_of(one))[1]
+    if 'state' in got:
+        state = dict(tag=got['state'], by=m.name, s0=t0, s1=now(), alone=got['only_here'])
+        rec('entry', id=one, listed=got['listed'], state=state)
+        return state
 
 
-def change(r, ids, pace, state=None, removes=False):
+def change(r, ids, pace, state=None, removes=False, to=None):
     """`fate` is done, refused or unknown. A removal without `state` leaves it to the command to read one."""
-    m, t0 = r.choice(ISSUERS), now()
-    if (removes and not state) or r.random() < .05:
+    m, t0 = to or r.choice(ISSUERS), now()
+    if (removes and not state) or (not to and r.random() < .05):
         words = ['list', 'remove' if removes else 'add', m.data, 'cards', '-', '--verbatim', f'--{pace}', '--json', *(['--if-match', state['tag']] if state else [])]
         code, said, error = m.cli(*words, text='\n'.join(ids))
         got, via = json.loads(said) if said.endswith('\n') else {'error': error[-400:]}, 'cli'
@@ -205,12 +213,26 @@ def writer(r):
         recent.append(one)
         for step in range(r.choice([1, 1, 2, 3, 4, 6])):
             pace = r.choice(['urgent', 'urgent', 'urgent', 'routine', 'routine', 'bulk'])
-            states += filter(None, [read_state(r)])
+            states += filter(None, [read_state(r, one)])
             if r.random() < (.5 if step or one in FIRST else .05):
                 change(r, [one], pace, r.choice([None, *states[-1:] * 4, *states]), removes=True)  # an older state is a late or retried removal
             else:
                 change(r, [one], pace)
             time.sleep(r.choice([0, 0, .02, .2, 1, 3]) * r.random())
+        read_state(r, one)
+
+
+def publish(m, r):
+    """A file beside the list. It is noise, so that no compression hides it from the search for leaks."""
+    body, t0 = r.randbytes(2_000), now()
+    open('drivers', 'wb').write(body), files.append(body)
+    code, said, error = m.cli('issuer', 'publish', m.data, 'drivers', 'drivers', '--urgent', '--json', *['--secret'] * A.secret)
+    rec('publish', m=m.name, t0=t0, code=code, sha=hashlib.sha256(body).hexdigest(), version=json.loads(said)['version'] if code == 0 else None, error=error[-300:])
+
+
+def publisher(r):
+    while loading.is_set():
+        publish(r.choice(ISSUERS), r), time.sleep(r.uniform(0, 3))
 
 
 # ---- readers
@@ -222,29 +244,50 @@ def export(m, is_final=False):
     return ids if code == 0 else None
 
 
-def look_up(m, one, by_command):
+def read_file(m, is_final=False):
+    t0 = now()
+    with contextlib.suppress(OSError), open(f'{m.data}/active/drivers', 'rb') as file:
+        sha = hashlib.sha256(file.read()).hexdigest()
+        rec('file', m=m.name, t0=t0, sha=sha, mode=os.fstat(file.fileno()).st_mode, final=is_final)
+        return sha
+
+
+def pry(r):
+    """Asks for a secret without the token, or where there is no key."""
+    while reading.is_set():
+        m, path = r.choice(DEVICES), r.choice([path_of(r.choice(untouched)), '/bundles/drivers'])
+        rec('pried', m=m.name, path=path, code=m.ask('GET', path, reads=False, **{'Authorization': 'Bearer ' + r.choice(['', TOKEN[:-1]])} if m in READERS else {})[0])
+        time.sleep(.1)
+
+
+def look_up(m, one, by_command, max_age_s=None):
     t0, missing = now(), lambda: m.ask('GET', '/status')[1].get('classes', {}).get('cards', {}).get('missing_urgent_version')
     before = by_command and missing()
     if by_command:
-        code, said, _ = m.cli('list', 'check', m.data, 'cards', '--json', '--', one)
+        code, said, _ = m.cli('list', 'check', m.data, 'cards', '--json', *[f'--max-age={max_age_s}s'] * bool(max_age_s), '--', one)
         got = json.loads(said) if code >= 0 and said else {}
     else:
-        code, got = m.ask('GET', path_of(one))
+        code, got = m.ask('GET', path_of(one) + f'?max_age={max_age_s}s' * bool(max_age_s))
     if 'listed' in got:
-        rec('lookup', m=m.name, id=one, t0=t0, code=code, via='cli' if by_command else 'http', lacks=bool(before) and (got['version'] or 0) < before == missing(), **got)  # the status may trail the answer
+        rec('lookup', m=m.name, id=one, t0=t0, code=code, max_age_s=max_age_s, via='cli' if by_command else 'http', lacks=bool(before) and (got['version'] or 0) < before == missing(), **got)  # the status may trail the answer
 
 
 def reader(m, r):
     while reading.is_set():
         draw = r.random()
         one = r.choice(recent[-30:] if draw < .5 else recent if draw < .85 else untouched) if draw < .97 else new_id(r)
-        export(m) if r.random() < .02 else look_up(m, one, r.random() < .05)
+        export(m) if r.random() < .02 else look_up(m, one, r.random() < .05, r.choice([None] * 8 + [1, 5]))
+        r.random() < .1 and read_file(m)
         time.sleep(.03)
 
 
 # ---- faults
 def copy(source, target):
     shutil.rmtree(target, ignore_errors=True), subprocess.run(['cp', '-a', source, target], stderr=subprocess.DEVNULL)
+
+
+def exports():
+    return ''.join(m.cli('list', 'export', m.data, 'cards')[1] for m in READERS if m not in evicted)
 
 
 def join(m, other):
@@ -302,31 +345,33 @@ def suffer(kind, m, r):
     elif kind == 'power':
         with m.off(loses_power=True):
             pass
-    elif kind in ('restore', 'floor', 'nodata', 'lose'):
+    elif kind in ('restore', 'floor', 'nodata', 'lose', 'wipe'):
         if kind == 'restore':
             copy(m.data, f'{m.name}.backup'), linger(8)
         with m.off():
-            for folder in {'floor': ['.floor'], 'lose': ['', '.floor']}.get(kind, ['']):
+            for folder in {'floor': ['.floor'], 'lose': ['', '.floor'], 'wipe': ['', '.floor']}.get(kind, ['']):
                 shutil.rmtree(m.data + folder)
             if kind == 'restore':
                 copy(f'{m.name}.backup', m.data)
-            if kind == 'nodata' and A.secret:  # the key is lost too
+            if kind == 'wipe' or (kind == 'nodata' and A.secret):  # the key is lost too
                 enrol(m)
             if kind == 'lose':
                 join(m, next(other for other in ISSUERS if other is not m))
         if m.door:
             dismiss_the_gone(m)
         elif m.kind == 'issuer' and kind == 'floor':  # it cannot tell that its directory is whole, and its status asks for this
-            linger(5), m.must('list', 'resume', m.data, 'cards')
+            linger(5), m.must('list', 'resume', m.data, 'cards', '--overrule')
     elif kind == 'backup':  # the only machine forgets some seconds, and may not hear the fleet at first
         with m.off():
             [copy(m.data + folder, f'{m.name}.backup{folder}') for folder in ('', '.floor')]
         linger(8)
         with m.off():
+            time.sleep(1)
+            saved = exports()  # before it signs anything, as the manual says
             [copy(f'{m.name}.backup{folder}', m.data + folder) for folder in ('', '.floor')]
             sh(f'nft add element inet f off {{ {m.port} }}')
         linger(r.choice([0, 5])), sh(f'nft delete element inet f off {{ {m.port} }}'), linger(8)
-        m.must('list', 'resume', m.data, 'cards', '-', text=''.join(one.cli('list', 'export', one.data, 'cards')[1] for one in READERS))
+        m.must('list', 'resume', m.data, 'cards', '-', '--overrule', text=saved + exports())
     elif kind == 'damage':
         with contextlib.suppress(OSError, IndexError), open(r.choice(glob.glob(f'{m.data}/active/*')), 'r+b') as file:
             at = r.randrange(len(body := file.read()))
@@ -346,14 +391,23 @@ def suffer(kind, m, r):
         with rig.Door.lock:
             rig.Door.objects.clear(), rig.Door.objects.update(backup)
         [one.cli('issuer', 'status', one.data) for one in ISSUERS]
+    elif kind == 'bempty':  # runbook 10
+        with rig.Door.lock:
+            rig.Door.objects.clear()
+        linger(4)
+        if m.cli('issuer', 'log', m.data)[0]:
+            code, _, error = m.cli('issuer', 'move', m.data, '--state=s3://fleet/i')
+            rec('moved', code=code, error=error[-400:])
+        [one.cli('issuer', 'status', one.data) for one in ISSUERS]
     elif kind == 'full':
         sh(f'fallocate -l $(($(df -B1 --output=avail {m.name} | tail -1) - 2000000)) {m.name}/filler; head -c 99M /dev/zero >>{m.name}/filler 2>/dev/null; true')
         linger(8), os.remove(f'{m.name}/filler'), sh(f'sync -f {m.name}')
     elif kind in ('rotate', 'revoke'):
         change_keys(kind, m)
     elif kind == 'evict':
-        code, _, error = m.cli('issuer', 'evict', m.data, str(r.randrange(10_000, 1 << 24)))
-        rec('evicted', code=code, error=error[-400:])
+        truck, t0 = next((one for one in STOLEN if one not in evicted), None), now()
+        code, _, error = m.cli('issuer', 'evict', m.data, str(truck.port if truck else r.randrange(10_000, 1 << 24)))
+        rec('evicted', m=m.name, truck=truck and truck.name, t0=t0, code=code, error=error[-400:]), evicted.append(truck)
     elif kind == 'theft':
         steal(m, r), linger(8), change_keys('revoke', m)
     elif kind == 'clock':  # S3 refuses a machine whose clock is 15 minutes off
@@ -386,8 +440,9 @@ if A.weed:
 ISSUERS = [Machine(name, 'issuer', port, [rig.link(port, 7010, 7011), f'--write-api={port}', '--write-tokens=tokens', f'--list-batch={BATCH_S}s']) for name, port in [('A', 7000), ('B', 7001)][:1 + A.bucket]]
 DEVICES = [Machine(name, 'device', port, [f'--api={port}', '--trust=trust.json', *words]) for name, port, *words in [
     ('g0', 7010, rig.link(7010)), ('g1', 7011, rig.link(7011), '--serve=127.0.0.1:8080'), ('t0', 7020, rig.link(7020, 7010)), ('t1', 7021, rig.link(7021, 7010, 7011)),
-    ('t2', 7022, rig.link(7022, 7020), '--class=cards', '--memory-mb=32'), ('h0', 7023, '--link=http://127.0.0.1:8080/')]]
-READERS = DEVICES[2 * A.secret:]
+    ('t2', 7022, rig.link(7022, 7020), '--class=cards', '--class=drivers', '--memory-mb=32'), ('h0', 7023, '--link=http://127.0.0.1:8080/'),
+    *[('e0', 7024, rig.link(7024, 7010, 7011)), ('e1', 7025, rig.link(7025, 7020))] * A.secret]]
+READERS, STOLEN, evicted, files = DEVICES[2 * A.secret:], DEVICES[6:], [], []
 first, untouched = ISSUERS[0], [new_id(R) for _ in range(A.ids)]
 FIRST, recent = set(untouched), untouched[:1]
 first.must('issuer', 'init', first.data, f'--stamp-bits={A.stamp_bits}', *['--state=s3://fleet/i'] * A.bucket)
@@ -399,24 +454,43 @@ TOKEN = first.must('list', 'token', 'tokens', 'load', '--add=cards', '--remove=c
 rec('run', arguments=vars(A), first=untouched, batch_s=BATCH_S)
 [enrol(m) for m in DEVICES], [sh(f'sync -f {m.name}') for m in ISSUERS + DEVICES]
 [m.start() for m in ISSUERS + DEVICES], loading.set(), reading.set()
-readers = [thread(reader, m, random.Random(R.random())) for m in READERS]
-load = [thread(writer, random.Random(R.random())) for _ in range(A.writers)]
-load += [thread(nemesis, random.Random(R.random()), DEVICES, 'kill term pause cut cut power power restore floor nodata damage damage full clock'.split(), 3) for _ in range(2)]
-load += [thread(nemesis, random.Random(R.random()), ISSUERS, 'kill term pause cut power power restore floor rotate revoke full clock theft'.split() + 'outage outage outage flaky lose snapshot'.split() * A.bucket + ['brestore'] * (A.bucket and not A.weed) + ['backup'] * (not A.bucket) + ['evict'] * 3 * A.secret, 3)]
+readers = [thread(reader, m, random.Random(R.random())) for m in READERS] + [thread(pry, random.Random(R.random())) for _ in range(A.secret)]
+load = [thread(writer, random.Random(R.random())) for _ in range(A.writers)] + [thread(publisher, random.Random(R.random()))]
+load += [thread(nemesis, random.Random(R.random()), DEVICES, 'kill term pause cut cut power power restore floor nodata wipe damage damage full clock'.split(), 3) for _ in range(2)]
+load += [thread(nemesis, random.Random(R.random()), ISSUERS, 'kill term pause cut power power restore floor rotate revoke full clock theft'.split() + 'outage outage outage flaky lose snapshot'.split() * A.bucket + ['brestore', 'bempty'] * (A.bucket and not A.weed) + ['backup'] * (not A.bucket) + ['evict'] * 6 * A.secret, 3)]
 time.sleep(A.load), loading.clear(), [one.join() for one in load], rec('quiet')
 
 
 def all_agree():
     time.sleep(2)
-    wanted = export(first)
-    return wanted is not None and not any(m.cli('issuer', 'status', m.data)[0] for m in ISSUERS) and all(export(m) == wanted for m in ISSUERS[1:] + READERS)
+    wanted, statuses = export(first), [m.cli('issuer', 'status', m.data) for m in ISSUERS]
+    if all('If that machine is lost for good' in error for _, _, error in statuses) and now() > resumed[-1] + 20:  # the operator does as it says
+        t0, ids = now(), set(exports().splitlines())
+        code, _, error = first.cli('list', 'resume', first.data, 'cards', '-', text='\n'.join(ids))
+        rec('resumed', t0=t0, code=code, ids=sorted(ids - (wanted or set())), error=error[-400:]), resumed.append(now())
+    has_file = all(read_file(m) == hashlib.sha256(files[-1]).hexdigest() for m in LOYAL)
+    return wanted is not None and not any(code for code, _, _ in statuses) and has_file and all(export(m) == wanted for m in ISSUERS[1:] + LOYAL)
 
 
-rig.until(all_agree, A.settle), reading.clear(), [one.join() for one in readers]
+def wait_for_fleet():
+    """What a script does to know that the gateways' trucks have an id."""
+    version, t0 = json.loads(first.must('list', 'add', first.data, 'cards', 'last', '--json')).get('version'), now()
+    code, _, error = first.cli('fleet', 'wait', 'cards', str(version), '--share=100%', '--timeout=280s', *[f'--from=http://127.0.0.1:{m.port}' for m in DEVICES[:2]])
+    rec('waited', t0=t0, code=code, error=error[-400:], listed={m.name: m.ask('GET', path_of('last'))[1].get('listed') for m in DEVICES[2:4]})
+
+
+LOYAL, resumed = [m for m in READERS if m not in evicted], [now()]
+[change(R, [new_id(R)], 'urgent', to=m) for m in ISSUERS]  # a failed change keeps its machine's alarm on until the next
+publish(first, R), rig.until(all_agree, A.settle), reading.clear(), [one.join() for one in readers]
 for m in ISSUERS:
     code, _, error = m.cli('issuer', 'status', m.data)
     rec('status', m=m.name, code=code, error=error[-1000:])
-[export(m, is_final=True) for m in ISSUERS + READERS]
+    code, said, _ = m.cli('list', 'log', m.data, 'cards', '--json')
+    rec('log', m=m.name, code=code, lines=sorted({(line['change'], line['id'], line['service']) for line in map(json.loads, said.splitlines())}))
+[export(m, is_final=m not in evicted) for m in ISSUERS + READERS], [read_file(m, is_final=m in LOYAL) for m in READERS]
+stored = {path: rig.read(path) or b'' for path in glob.glob('g?/data/cache/*') + glob.glob('g?/**', recursive=True) * A.secret} | rig.Door.objects
+rec('found', places=[path for path, body in stored.items() if any(file[500:532] in body for file in files)][:5])
+A.secret or wait_for_fleet()  # an evicted truck counts as having rejected the release
 if A.secret:  # only the ids with a slash are stored as text
     for path in [*glob.glob(f'{RECORD}.*.log'), *glob.glob('g?/**', recursive=True)]:
         if 'Bä/'.encode() in (rig.read(path) or b''):

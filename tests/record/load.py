@@ -48,6 +48,8 @@ ap.add_argument('--rollouts', type=float, default=.25, help='the share of routin
 ap.add_argument('--more', default='', help='faults to add: islow, ifast (issuers\' clocks), brestore (the bucket), rival, theft'); ap.add_argument('--less', default='', help='faults to leave out')
 ap.add_argument('--no-web', action='store_true', help='no nginx: every reader uses --serve directly'); ap.add_argument('--mock-s3', action='store_true', help='s3.py in place of weed'); ap.add_argument('--no-drills', action='store_true'); ap.add_argument('--panel', action='store_true'); ap.add_argument('--opa', action='store_true'); ap.add_argument('--mixed', help='an earlier program, on which two devices stay')
 ap.add_argument('--old-runner', action='store_true', help='with --mixed and --bucket: the runner has the earlier program too')
+ap.add_argument('--short', action='store_true', help='one brief round with a mock of the bucket, whose outages are played in a fixed order')
+if '--short' in sys.argv: ap.set_defaults(bucket=True, mock_s3=True, no_web=True, small=True, no_drills=True, rounds=1, load=12, calm=2, settle=600, faults='kill,term,pause,cut,move,restore,wipe,nodata,damage,power,ikill,ipause,icut,ipower,pubkill,race,retire')
 try: os.setsid()  # or the end of the shell that started this would hang up a paused daemon
 except OSError: pass
 A = ap.parse_args(); MOCK = os.path.abspath(os.path.dirname(__file__) + '/s3.py'); BIN = os.path.abspath(A.bin); OLD = A.old and os.path.abspath(A.old); FAULTS = set(f'{A.faults},{A.more}'.split(',')) - set(A.less.split(',') + ['opakill'] * (not A.opa) + ['web'] * A.no_web + (['snapshot'] if A.bucket else ['split', 'crossed', 'brestore'])); R = random.Random(A.seed)
@@ -619,28 +621,32 @@ def forget(kind, r):  # a revocation of `dis` goes out, and then a routine relea
         sh(f'cp --sparse=always {x} {y}'); mount('A')
     if kind == 'split':
         if not N['B'].busy.acquire(timeout=10): return
-        N['B'].cut(True); outage(['A'], True)
+        hold.take(); N['B'].cut(True); outage(['A'], True)  # a runner that joined by A's trust file would tell the bucket
         if decide('A', 'dis', urgent=True, alone=True) == 0: u = last['dis']; time.sleep(2)
     else:  # the other jobs wait, so that only `dis` is forgotten
         hold.take(); using['A'].take(); image('disk-A.img', 'snapshot.img'); t0 = now(); using['A'].give(); a.start()
         if decide('A', 'dis', urgent=True) == 0: u = last['dis']; time.sleep(4)
         issuer_log('A'); using['A'].take(); image('snapshot.img', 'disk-A.img'); rec('set back', t0=t0, loses='A'); using['A'].give(); hold.give()
     if decide(m, 'dis') == 0: v = last['dis']
-    if kind == 'split': N['B'].cut(False); N['B'].busy.release(); time.sleep(5); outage(['A'], False)
+    if kind == 'split': hold.give(); N['B'].cut(False); N['B'].busy.release(); time.sleep(5); outage(['A'], False)
     else: r.random() < .4 and 'rotate' in FAULTS and rotate(); a.start()
     t0 = now(); time.sleep(4); named = False
     while u and v and not named and now() < t0 + 70: rc, g = issuer_status('A'); named = rc and any(c['class'] == 'dis' and (c['conflict'] or c['suspected_theft']) for c in (g or {}).get('classes', ())); time.sleep(1)
     if u and v: rec('forgotten', kind=kind, urgent=u, routine=v, t0=t0, named=bool(named))
-    decide('A', 'dis', urgent=True)
-def crossed(r):  # runbook 9: A loses the bucket, and B publishes and revokes in `dis`, which A's daemon may overhear. Then A revokes. Or B is idle, and A halts its rollout
+    decide('A', 'dis', urgent=True); return u and v
+def crossed(r, halts=None, overhears=None):  # runbook 9: A loses the bucket, and B publishes and revokes in `dis`, which A's daemon may overhear. Then A revokes. Or B is idle, and A halts its rollout
     if not N['B'].busy.acquire(timeout=10): return
-    halts = r.random() < .35 and decide('A', 'dis', stage=['50%']) == 0; outage(['A'], True); time.sleep(.5)
-    made = [last['dis'] for urgent in (False, True) if not halts and decide('B', 'dis', urgent=urgent) == 0]; time.sleep(r.choice([0, 2, 2]))
+    halts = (r.random() < .35 if halts is None else halts) and decide('A', 'dis', stage=['50%']) == 0; outage(['A'], True); time.sleep(.5)
+    made = [last['dis'] for urgent in (False, True) if not halts and decide('B', 'dis', urgent=urgent) == 0]; overhears = r.random() < .67 if overhears is None else overhears
+    if overhears and made: until(lambda: f"dis: version {made[-1]['version']} is announced" in open('logs/A', errors='replace').read(), 30); time.sleep(2)
     u = decide('A', 'dis', 'halt' if halts else 'publish', urgent=True, alone=True, unheard=halts) == 0 and last['dis']; time.sleep(3); outage(['A'], False); t0 = now()
     if u and made and made[-1]['urgent']:
         named = alarm('AB', 'conflict'); back = cli('issuer', 'rollback', 'B', 'dis', made[-1]['version'], '--urgent', '--dry-run', '--unheard', '--undo', u['version'])
         rec('crossed', first=made[-1], second=u, since=t0, named=named, **back)
-    decide('A', 'dis', urgent=True); N['B'].busy.release()
+    decide('A', 'dis', urgent=True); N['B'].busy.release(); return u and (halts or made and made[-1]['urgent'])
+def outages(r):  # the short form's: each is played until no command of it is refused, while neither machine has another fault
+    for kind, play in [('crossed', lambda: crossed(r, False, True)), ('crossed', lambda: crossed(r, True)), ('split', lambda: forget('split', r))]:
+        rec('fault', kind=kind, d='A', c=None); t0 = now(); assert any(play() for _ in range(5)), kind; rec('healed', kind=kind, d='A', c=None, t0=t0)
 def alarm(machines, key):
     t0 = now()
     while now() < t0 + 70:
@@ -843,6 +849,7 @@ def main():
         if OLD and number < 3: ts += [thread(lambda x, w: (time.sleep(w), upgrade([x])), x, R.uniform(0, A.load)) for x in half[number::3]]
         ts += [thread(nemesis, rnd(), loading, 'kill kill kill term pause cut cut move move restore floor wipe damage cache parcel full full power power nodata both clock clock reload reload reload reload opakill adopt'.split(), devices, 2) for _ in range(6)]
         ts += [thread(nemesis, rnd(), loading, ['web', 'mdelete'], [argparse.Namespace(name='web', busy=threading.Lock())], 15)]
+        if A.short: outages(rnd())
         ts += [thread(nemesis, rnd(), loading, 'ikill ikill ipause icut irestore rotate ifull ifull ifloor revoke rotkill ipower ipower rival rival theft theft ireload ireload snapshot snapshot islow islow islow islow ifast ifast ifast ifast'.split(), issuers, A.calm)]
         if A.bucket: ts += [thread(nemesis, rnd(), loading, ['outage', 'slow', 'split', 'crossed', 'brestore', 'brestore'], [N['A'], N['B']], A.calm * 1.75)]
         end = now() + A.load
