@@ -193,6 +193,8 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Does a test fail when a defence is taken out?](defences.md)
 - [Taking back the checkers' excuses](stricter-checkers.md)
 - [Checks that asked less](checks-that-asked-less.md)
+- [The promises, and how each is checked](the-promises.md)
+- [The promises of 0.3.0, checked from outside](promises-checked-from-outside.md)
 
 ## The simulator
 

@@ -231,6 +231,7 @@ def check(E):
             after = min(v for v, l in rel[e['c']].items() if v > e['target'] and not l['resigned'] and (l['sha256'] != e['got']['sha256'] or v == e['got']['version']))
             undone = [v for a in acked if a['c'] == e['c'] and a['got']['urgent'] and e['target'] < (v := a['got']['version']) < e['got']['version'] and a['got']['sha256'] != e['got']['sha256'] and not lost(a) and (a['m'] == e['m'] != 'CI' or not apart(e['c'], e['t1']))]
             undone = [v for v in undone if not any(a['c'] == e['c'] and a['op'] == 'rollback' and a['target'] < v < a['got']['version'] < e['got']['version'] for a in acked)]  # an earlier rollback answers for those
+            undone = [v for v in undone if not any(a['c'] == e['c'] and a['op'] == 'publish' and a['got']['urgent'] and a['sha'] == e['got']['sha256'] and v < a['got']['version'] < e['got']['version'] for a in acked)]  # so does an urgent publication of the same file
             claim('I10 a rollback undoes only the revocations that were chosen', all(e['urgent'] and v in (after, *e['undo']) for v in undone), e, (undone, after))
     for e in K['carried']:
         if e['rc'] >= 0 and not any(r['t0'] < e['t1'] and ack[e['c'], e['version']]['t0'] < r['t1'] for r in K['rotate']): claim('I19 export --without-store carries the release', e['rc'] == 0 and e['shown'] and (e['shown']['newest_version'] if e['shown']['state'] == 'retired' else e['shown']['version'] or 0) >= e['version'], e, (e['err'], e['said'], e['shown']))

@@ -155,9 +155,13 @@ def check(events):
         for one in e['more'] if e['k'] == 'export' else [e['id']]:
             shown[e['m'], one].setdefault(last_wipe, e['t1'])
 
+    def is_overruled(change, e):
+        """`issuer revoke` takes what was signed without the bucket for a thief's, until its machine has the new key."""
+        return change['got']['only_here'] and suffered(['revoke', 'theft'], max(change['t0'], e['t0'] - SIGNING_S), e['t1'])
+
     def must_keep(one, e):
         has_shown = shown.get((e['m'], one), {}).get(wiped_at(e['m'], e['t1']), e['t1']) < e['t0']
-        return has_shown and not any(c['k'] == 'remove' and c['t0'] < e['t1'] for c in changes[one]) and any(map(is_promised, changes[one]))
+        return has_shown and not any(c['k'] == 'remove' and c['t0'] < e['t1'] for c in changes[one]) and any(is_promised(c) and not is_overruled(c, e) for c in changes[one])
 
     for e in exports:
         more = set(e['more'])

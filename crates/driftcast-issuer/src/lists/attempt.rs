@@ -393,9 +393,10 @@ impl Attempt<'_> {
         let may_clear = matches!(kind, Kind::UrgentChanges | Kind::Upkeep);
         let beside = may_clear.then(|| standing::coverage(ledger, base.class).cloned());
         let replaces = standing::logged_heads(ledger, part.class);
-        let content = Content::List(ListPart { file, replaces, beside, coverage, known: self.known() }.into());
         // A device that has the other side's urgent release takes only an urgent one.
         let urgent = kind != Kind::Base && (kind != Kind::Upkeep || part.is_unsettled);
+        let (is_upkeep, known) = (kind == Kind::Upkeep && !urgent, self.known());
+        let content = Content::List(ListPart { file, replaces, beside, is_upkeep, coverage, known }.into());
         let log_note = self.work.note().filter(|_| !matches!(kind, Kind::Notice | Kind::Upkeep));
         let machine = &Machine { log_note, ..self.machine.clone() };
         let (start, now) = (publish::list::start(machine, part.class), (self.clock)());

@@ -9,6 +9,7 @@ use driftcast_format::{Bytes, Timestamp, sha256};
 use super::attempt::ids_in;
 use super::coverage::Coverage;
 use super::{Change, List, Order, Pace};
+use crate::history::Source;
 use crate::replica::state::State;
 use crate::secrets::secrets;
 use crate::{IssuerError, Result, build};
@@ -45,6 +46,18 @@ impl List {
         let ledger = self.ledger()?;
         let standing = self.standing(&ledger);
         Ok([&self.name, &self.urgent_part].into_iter().any(|part| standing.forgotten(part).next().is_some()))
+    }
+
+    /// Whether a restored issuer has signed an urgent file in place of one that it may have forgotten. The devices that have
+    /// taken it no longer export that one's ids.
+    pub fn may_have_displaced_ids(&self) -> Result<bool> {
+        let ledger = self.ledger()?;
+        let (standing, mut sources) = (self.standing(&ledger), ledger.state.history(&self.urgent_part).marks.values());
+        let may_have_forgotten = ledger.state.restores.is_unheard() || sources.any(|it| *it == Source::Forgotten);
+        let is_restored_alone = self.machine.stores.remote.is_none() && standing.is_restored();
+        Ok(is_restored_alone
+            && may_have_forgotten
+            && self.editor(&self.machine, &standing, false)?.is_ok_and(|editor| !editor.is_complete()))
     }
 
     /// Adds the ids of each forgotten release whose payloads `relayed` gives, and returns how many the list lacked.

@@ -32,7 +32,7 @@ pub(crate) fn coverage<'a>(ledger: &'a Ledger, class: &ClassName) -> Option<&'a 
 }
 
 /// The trusted releases that nothing has replaced, and that the log lacks.
-pub(super) fn unlogged<'a>(ledger: &'a Ledger, class: &'a ClassName) -> impl Iterator<Item = (&'a Mark, Source)> {
+pub(crate) fn unlogged<'a>(ledger: &'a Ledger, class: &'a ClassName) -> impl Iterator<Item = (&'a Mark, Source)> {
     let (history, trusts) = (ledger.state.history(class), ledger.trusts(class));
     let heads = history.heads().into_iter().filter(move |head| trusts(head) && !history.accepted.contains(&head.id()));
     heads.map(|head| (head, history.marks[head])).filter(|(_, source)| *source != Source::Log)

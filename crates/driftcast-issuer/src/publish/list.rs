@@ -23,6 +23,8 @@ pub struct ListPart {
     /// For an urgent file that clears an id, the base's coverage when it was made. If the base has since covered another
     /// addition of that id, nothing would list it again.
     pub(crate) beside: Option<Option<Coverage>>,
+    /// Whether it is a routine release of the urgent part. That would pass for the heir of one that has been overheard since.
+    pub(crate) is_upkeep: bool,
     pub(crate) coverage: Option<Coverage>,
     pub(crate) known: Known,
 }
@@ -34,6 +36,7 @@ impl ListPart {
             return Err(IssuerError::Apart);
         }
         let is_current = standing::logged_heads(ledger, class) == self.replaces
+            && !(self.is_upkeep && standing::unlogged(ledger, class).next().is_some())
             && self
                 .beside
                 .iter()

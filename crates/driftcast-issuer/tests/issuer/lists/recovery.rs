@@ -1,5 +1,7 @@
 //! A list through restores, losses, rotations and thefts.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use driftcast_core::parcel::Parcel;
 use driftcast_core::patch::list::{Finding, ListFile, look_up};
 use driftcast_core::payload::PayloadSpec;
@@ -311,4 +313,32 @@ fn the_bucket_alone_cannot_change_a_list_and_nor_can_a_revoked_key() {
     let before = objects();
     assert!(thief.list.upload().is_err() && objects() > before, "it must be uploaded, and not acknowledged");
     assert_eq!(desk.sign_all(), ids("a"));
+}
+
+#[test]
+fn an_addition_that_is_overheard_while_a_base_is_made_is_not_replaced_in_silence() {
+    let bucket = FakeDisk::new(0);
+    let [a, b] = pair(1, &bucket);
+    let desk = Desk::create(&a, "a");
+    desk.add("old", Pace::Urgent);
+    desk.sign(Round::Urgent);
+    let apart = Desk::open(&b);
+    apart.record(change("theirs", Pace::Urgent, None));
+    let theirs = apart.list.sign_alone(Round::Urgent, &|| b.tick()).unwrap().remove(0).release;
+
+    // The base's removal changes the urgent file too. The signer reads the clock again once it has made that file.
+    desk.remove("old", Pace::Routine);
+    a.clock.set(Timestamp(b.tick().0 + 1_000));
+    let readings = AtomicUsize::new(0);
+    let clock = || {
+        if readings.fetch_add(1, Ordering::Relaxed) == 1 {
+            _ = a.hear(&theirs);
+        }
+        a.tick()
+    };
+    let made = desk.list.sign(Round::Routine, &clock).unwrap();
+    assert!(readings.into_inner() > 1);
+    let mut urgent_files = made.iter().map(|made| &made.release).filter(|release| release.class == theirs.class);
+    assert!(urgent_files.all(|release| release.overlooks(&theirs)), "a device would call `theirs` clear");
+    assert_eq!(doubt(&desk), Some(Doubt::Overheard));
 }

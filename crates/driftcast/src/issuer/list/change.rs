@@ -95,13 +95,26 @@ pub struct ResumeArgs {
 
     /// The output of `list export` on a gateway or a device, so that the list keeps the ids which the issuer has forgotten
     file: Option<PathBuf>,
+
+    /// Vouch that no id is lost, although the restored issuer has signed an addition before it had the forgotten ones back
+    #[arg(long)]
+    overrule: bool,
 }
 
 impl ResumeArgs {
     pub fn run(self) -> Result<()> {
         let ids = self.file.map_or(Ok(Vec::new()), |file| ids::read(&file, true))?;
         let issuer = self.place.open()?;
-        let list = issuer.list(&self.class).ok().filter(|list| list.has_forgotten().unwrap_or(false));
+        let list = issuer.list(&self.class).ok();
+        anyhow::ensure!(
+            self.overrule || !list.as_ref().map_or(Ok(false), |list| list.may_have_displaced_ids())?,
+            "{} was not resumed: this issuer has signed an addition before it had the forgotten ids back, so a device's export may \
+             now lack the last urgent additions from before the loss. Give an export from before that, or have your services \
+             add again what they added in the ten minutes before the loss. Then run this again with --overrule. Until you do, \
+             devices call no id clear",
+            self.class
+        );
+        let list = list.filter(|list| list.has_forgotten().unwrap_or(false));
         let recalled = list.map_or(Ok(0), |list| super::recall(&issuer, &list))?;
         let found = recalled + issuer.resume_list(&self.class, &user(), ids, &now)?;
         print_done(

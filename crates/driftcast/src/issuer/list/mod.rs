@@ -14,6 +14,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::Subcommand;
 use driftcast_core::payload::PayloadSpec;
+use driftcast_core::storage::Key;
 use driftcast_core::{Bytes, ClassName, sha256};
 use driftcast_issuer::lists::{Doubt, List, Round};
 use driftcast_issuer::{Issuer, IssuerError};
@@ -74,7 +75,10 @@ fn lasting_doubt(list: &List) -> Result<Option<Doubt>, IssuerError> {
 fn recall(issuer: &Issuer, list: &List) -> Result<usize> {
     let relayed = super::export::relayed(issuer, &issuer.without_store().trust()?)?.payloads;
     let is_it = |bytes: &Bytes, spec: &PayloadSpec| bytes.len() as u64 == spec.len && spec.matches(&sha256(bytes));
-    Ok(list.recall(&|spec| relayed.iter().find(|it| is_it(&it.bytes, spec)).map(|it| it.bytes.clone()), now())?)
+    let exported = |spec: &PayloadSpec| relayed.iter().find(|it| is_it(&it.bytes, spec)).map(|it| it.bytes.clone());
+    // The relay exports nothing of a release that the issuer's own has passed since.
+    let cached = |spec: &PayloadSpec| std::fs::read(issuer.paths().relay().cached(&Key::Payload(spec.id))).ok();
+    Ok(list.recall(&|spec| exported(spec).or_else(|| cached(spec).map(Bytes::from)), now())?)
 }
 
 /// Signs all that waits in any list, for an issuer that may have no daemon. A failure here must not stop an export.
