@@ -219,11 +219,17 @@ fn publish_keys(
 
 /// The generation of some release that has made `class` secret. A list's two classes are secret together.
 pub(crate) fn generation_so_far(ledger: &Ledger, class: &ClassName) -> Option<GenerationId> {
-    let of_part = |part: ClassName| {
-        let trusted = ledger.verified(&part).filter(|release| ledger.trusts(&part)(&Mark::from(&***release)));
-        ledger.own(&part).map(|(_, own)| own).into_iter().chain(trusted).find_map(|release| release.secret)
-    };
-    [Some(class.clone()), class.list_of()].into_iter().flatten().find_map(of_part)
+    parts(class).find_map(|part| believed(ledger, &part).find_map(|release| release.secret))
+}
+
+fn parts(class: &ClassName) -> impl Iterator<Item = ClassName> {
+    [Some(class.clone()), class.list_of()].into_iter().flatten()
+}
+
+/// The class's own release, and the others whose keys are not revoked.
+fn believed<'a>(ledger: &'a Ledger, class: &'a ClassName) -> impl Iterator<Item = &'a Release> {
+    let trusted = ledger.verified(class).filter(|release| ledger.trusts(class)(&Mark::from(&***release)));
+    ledger.own(class).map(|(_, own)| own).into_iter().chain(trusted)
 }
 
 /// The generation that the release of `decision` names, or `None` if it is public.
@@ -258,16 +264,20 @@ pub(crate) fn generation_for(
     }
 }
 
-/// Fails if the fleet has secrets, and `class` may be one of them whose every release this machine lacks.
-fn refuse_unknown(machine: &Machine, ledger: &Ledger, class: &ClassName) -> Result<()> {
-    let has_release = |part: ClassName| ledger.own(&part).is_some() || ledger.verified(&part).next().is_some();
-    if [Some(class.clone()), class.list_of()].into_iter().flatten().any(has_release) {
+/// Fails if the fleet has secrets, and `class` may be one of them whose every release this machine lacks or cannot believe.
+pub(crate) fn refuse_unknown(machine: &Machine, ledger: &Ledger, class: &ClassName) -> Result<()> {
+    if machine.secrecy != Secrecy::AsBefore || generation_so_far(ledger, class).is_some() {
+        return Ok(());
+    }
+    let seems_secret = parts(class).any(|part| ledger.verified(&part).any(|release| release.secret.is_some()));
+    // A machine can retire a class without knowing that it is secret.
+    if parts(class).any(|part| believed(ledger, &part).any(|release| !(release.retires && seems_secret))) {
         return Ok(());
     }
     let knows_keys = !ledger.is_ended(&key_class());
     let may_lack = machine.stores.is_cut_off || ledger.state.restores.may_lack_release(class);
     let is_unsure = if knows_keys { may_lack } else { machine.stores.local.get(MASTER_KEY)?.is_some() };
-    if is_unsure { Err(SecretRefusal::Unknown(class.clone()).into()) } else { Ok(()) }
+    if is_unsure || seems_secret { Err(SecretRefusal::Unknown(class.clone()).into()) } else { Ok(()) }
 }
 
 /// Fails if `class` is the key class, and the decision is not this module's.

@@ -53,8 +53,10 @@ impl Survey {
             return Err(SecretRefusal::OtherMaster(machine.paths.master_key()).into());
         }
         if !told.is_complete {
-            // What a revoked key has signed outside the log may be a thief's.
-            let counts = |head: &&&Mark| trusts(head) || history.marks.get(**head) == Some(&Source::Log);
+            // What a revoked key has signed outside the log may be a thief's, or an eviction that a restore has lost. It stops
+            // counting once the new key has signed the class, so that a thief cannot hold up secrets for good.
+            let counts =
+                |head: &&&Mark| own_mark.is_none() || trusts(head) || history.marks.get(**head) == Some(&Source::Log);
             if let Some(unread) = heads.iter().filter(counts).find(|head| reading_of(head).is_none()) {
                 return Err(SecretRefusal::Unread(unread.rank.version).into());
             }
