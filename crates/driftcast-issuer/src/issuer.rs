@@ -16,6 +16,7 @@ use crate::audit::own_log::{self, OwnLog};
 use crate::build::stage::Stage;
 use crate::history::{Mark, Outcome};
 use crate::keys::Key;
+use crate::lists::lifecycle::Carried;
 use crate::naming::DecisionName;
 use crate::outbox::{self, Cursor, Export};
 use crate::publish::schedule::{self, Due};
@@ -518,7 +519,7 @@ impl Issuer {
             }
             accepted => accepted,
         }?;
-        lists.finish();
+        lists.into_iter().for_each(Carried::finish);
         // Whoever next writes to the store dates what this leaves undated.
         let _ = self.0.cached().and_then(|state| arrivals::conclude(&self.0, &arrivals::undated(&state), || Ok(())));
         Ok(rotation)

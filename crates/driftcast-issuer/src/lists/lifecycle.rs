@@ -14,11 +14,11 @@ use crate::replica::machine::Machine;
 use crate::replica::signing;
 use crate::roots::waiting;
 use crate::store::Store;
-use crate::{Issuer, IssuerError, Proposal, Publication, Result, publish};
+use crate::{Issuer, IssuerError, Proposal, Publication, Result, publish, secrets};
 
 /// Lists whose logs are to outlive a revocation of keys.
-#[derive(Default)]
 pub(crate) struct Carried {
+    issuer: Issuer,
     lists: Vec<List>,
     /// The first epoch whose keys counted until then.
     trusted: u32,
@@ -26,12 +26,20 @@ pub(crate) struct Carried {
 
 impl Carried {
     /// Call it after the commit. It takes what was acknowledged meanwhile, and uploads everything under the new key.
-    pub fn finish(self) {
+    pub fn finish(mut self) {
+        self.open_others();
         for list in &self.lists {
             list.machine.stores.shared().inspect(|store| drop(list.download_since(*store, self.trusted)));
             // If that fails, any daemon or `tend_lists` does it.
             let _ = list.tend();
         }
+    }
+
+    /// Another machine may have made a list since this one last looked.
+    fn open_others(&mut self) {
+        let mut names = self.issuer.lists().or_else(|_| self.issuer.without_store().lists()).unwrap_or_default();
+        names.retain(|name| self.lists.iter().all(|list| list.name != *name));
+        self.lists.extend(names.iter().filter_map(|name| List::open(&self.issuer.0, name).ok()));
     }
 }
 
@@ -73,6 +81,7 @@ impl Issuer {
             return Err(ListRefusal::TooLongForSmall.of(name));
         }
         let list = self.list_to_vouch_for(&ledger, name)?;
+        secrets::refuse_unknown(&self.0, &ledger, name)?;
         publish::list::retire_urgent_part(&self.0, name, clock())?;
         // A retired list has left its log. One whose making was cut short keeps its ids, which may be another command's.
         if ledger.state.lists.of_part(name).is_some() {
@@ -117,16 +126,16 @@ impl Issuer {
     }
 
     /// The lists whose logs a new root would void in a shared store. No failure here may hold up that root.
-    pub(crate) fn lists_to_carry(&self, proposal: &Proposal) -> Carried {
+    pub(crate) fn lists_to_carry(&self, proposal: &Proposal) -> Option<Carried> {
         let revokes =
             || waiting::original(&self.0, proposal).iter().chain([proposal]).any(|it| it.revocation().is_some());
         if self.0.stores.shared().is_none() || !revokes() {
-            return Carried::default();
+            return None;
         }
-        let names = self.without_store().lists().unwrap_or_default();
-        let lists = Vec::from_iter(names.iter().filter_map(|name| List::open(&self.0, name).ok()));
-        let _ = lists.iter().try_for_each(List::download);
-        Carried { lists, trusted: self.0.cached().map_or(u32::MAX, |state| least_epoch(&state)) }
+        let mut carried = Carried { issuer: self.clone(), lists: Vec::new(), trusted: u32::MAX };
+        carried.open_others();
+        let _ = carried.lists.iter().try_for_each(List::download);
+        Some(Carried { trusted: self.0.cached().map_or(u32::MAX, |state| least_epoch(&state)), ..carried })
     }
 
     /// Gives a shared store what this machine has of each list's log, and takes what it lacks.
@@ -189,7 +198,10 @@ fn refuse_other(ledger: &Ledger, name: &ClassName) -> Result<()> {
     let refusal = match name.list_of() {
         Some(list) => ListRefusal::UrgentPart(list),
         None if standing::is_list(ledger, name) => return Ok(()),
-        None if ledger.is_ended(name) => ListRefusal::Missing,
+        // A rebuilt issuer that has revoked the keys knows only releases that may be a thief's.
+        None if ledger.is_ended(name) || (ledger.own(name).is_none() && ledger.winner(name).is_none()) => {
+            ListRefusal::Missing
+        }
         None => ListRefusal::IsFile,
     };
     Err(refusal.of(name))
