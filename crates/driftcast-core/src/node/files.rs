@@ -82,14 +82,20 @@ impl Files {
     pub fn save_notes_early(&mut self, now: Uptime, catalog: &Catalog, clock: &Clock, agenda: &mut Agenda) {
         self.has_news = false;
         self.saved_lead_ms = clock.saved(now).hardware_lead_ms.unwrap_or(0);
-        let (heard, given_up) = (heard_file::to_bytes(catalog), heard_file::given_up_to_bytes(catalog));
-        if std::mem::replace(&mut self.given_up, given_up.clone()) != given_up {
-            agenda.queue(Task::SaveGivenUp(given_up));
-        }
+        self.save_given_up(catalog, agenda);
+        let heard = heard_file::to_bytes(catalog);
         if self.heard.replace(heard.clone()).is_none_or(|saved| saved != heard) {
             agenda.queue(if heard.is_empty() { Task::Remove(Key::Heard) } else { Task::Write(Key::Heard, heard) });
         }
         agenda.queue(Task::Write(Key::Notes, Notes::of(catalog, clock, now).to_bytes()));
+    }
+
+    /// The write goes ahead of every activation that has yet to start.
+    pub fn save_given_up(&mut self, catalog: &Catalog, agenda: &mut Agenda) {
+        let given_up = heard_file::given_up_to_bytes(catalog);
+        if std::mem::replace(&mut self.given_up, given_up.clone()) != given_up {
+            agenda.queue(Task::SaveGivenUp(given_up));
+        }
     }
 
     /// As [`Self::save_notes_early`], but only after the next activation or a second, so that their syncs delay no revocation.

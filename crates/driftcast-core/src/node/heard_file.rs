@@ -4,7 +4,7 @@
 use bytes::Bytes;
 
 use super::catalog::Catalog;
-use super::class::{GivenUp, HeardRecord};
+use super::class::{Class, GivenUp, HeardRecord};
 use super::notes::{checked, summed};
 use crate::statement::Statement;
 use crate::{ClassId, encoding};
@@ -14,19 +14,22 @@ const MAGIC: &[u8] = b"heard\x01";
 
 /// Empty if there is nothing to keep.
 pub fn to_bytes(catalog: &Catalog) -> Bytes {
-    encode(
-        Vec::from_iter(catalog.classes.iter().filter_map(|(id, class)| Some((*id, class.record_to_save()?)))),
-        catalog,
-    )
+    let records = catalog.classes.iter().filter_map(|(id, class)| Some((*id, class.record_to_save()?)));
+    encode(records.collect(), catalog, Class::given_up_to_save)
 }
 
-/// The same without the records. The fleet tells a device of those again, but no one can tell it what it once had.
+/// The same without the records, and with what is about to be given up. The fleet tells a device of the records again,
+/// but no one can tell it what it once had.
 pub fn given_up_to_bytes(catalog: &Catalog) -> Bytes {
-    encode(Vec::new(), catalog)
+    encode(Vec::new(), catalog, |class| class.given_up_to_save().chain(class.about_to_give_up(&catalog.trust)))
 }
 
-fn encode(records: Vec<(ClassId, HeardRecord)>, catalog: &Catalog) -> Bytes {
-    let given_up = catalog.classes.iter().flat_map(|(id, class)| class.given_up_to_save().map(move |it| (*id, it)));
+fn encode<'a, I: Iterator<Item = GivenUp<Statement>>>(
+    records: Vec<(ClassId, HeardRecord)>,
+    catalog: &'a Catalog,
+    given_up: impl Fn(&'a Class) -> I,
+) -> Bytes {
+    let given_up = catalog.classes.iter().flat_map(|(id, class)| given_up(class).map(move |it| (*id, it)));
     let mut body = [MAGIC, &encoding::encode(&records)].concat();
     let appended = given_up.inspect(|entry| encoding::append(&mut body, entry)).count();
     if records.len() + appended == 0 { Bytes::new() } else { summed(&body) }

@@ -39,6 +39,11 @@ impl Class {
         self.given_up.iter().map(GivenUp::to_saved)
     }
 
+    /// What the device would give up by activating a target. A start drops such a note if that did not happen.
+    pub fn about_to_give_up(&self, trust: &Trust) -> impl Iterator<Item = GivenUp<Statement>> {
+        self.targets().filter_map(|target| Some(GivenUp::of(target, self.last()?, trust)?.to_saved()))
+    }
+
     pub fn recall_given_up(&mut self, saved: GivenUp<Statement>, trust: &Trust) {
         if let Ok(given_up) = saved.open(|statement| trust.verify_release(statement)) {
             self.keep_given_up(given_up);

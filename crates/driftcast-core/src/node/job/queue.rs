@@ -334,17 +334,13 @@ fn priority(task: &Task, urgency: &impl Urgency) -> Priority {
         | Task::Tidy(_)
         | Task::Discard(_)
         | Task::SaveTrust(_)
+        | Task::SaveGivenUp(_)
         | Task::KeepDraw(_)
         | Task::Write(Key::Release(..), _) => {
             return Priority::Prerequisite;
         }
         Task::Sync => return Priority::Idle,
-        Task::Write(..)
-        | Task::Append(..)
-        | Task::SaveClock(_)
-        | Task::SaveGivenUp(_)
-        | Task::SaveCompleteSince(_)
-        | Task::CheckActive(_) => {
+        Task::Write(..) | Task::Append(..) | Task::SaveClock(_) | Task::SaveCompleteSince(_) | Task::CheckActive(_) => {
             return Priority::Bulk;
         }
         _ => match (task.payload(), task.release()) {

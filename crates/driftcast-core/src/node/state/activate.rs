@@ -26,6 +26,7 @@ impl State {
     pub(super) fn assembled(&mut self, now: Uptime, job: Assemble, result: Assembled) {
         let (release, lacks_checkpoint) = (&job.release, !self.payloads.is_whole(job.release.checkpoint.payload.id));
         self.setbacks.changed_checks.remove(&release.class);
+        self.files.save_given_up(&self.catalog, &mut self.agenda);
         let may_park = !release.is_list && self.has_memory_for_waypoint(release);
         let class = self.class_of(release);
         class.work.busy = false;
