@@ -127,6 +127,13 @@ No design that sees only OPA's requests, and what it accepts and refuses, can en
 
 What remains is for the operator to say more, and taking the class out of OPA's config is already that.
 
+**A second reading,** by a model that wrote none of this, agrees with all four points. It played both runs against OPA 1.17 from a plain HTTP server.
+
+- The first requests of the two runs had the same headers, and no ETag.
+- Point 4 overlooks that the *old* bundle could leave something behind that lets one answer suit both runs. So it tried a manifest with the root `""`, in the hope that the plain empty bundle would then remove the data in the first run alone.
+  OPA kept the data in both, as it does without a manifest. Only named roots had that effect.
+- OPA's status reports would tell the runs apart. They need a line in its config, so they are another form of the first option.
+
 A second OPA keeps data under names that the device has forgotten, if the device lost its data while that OPA was down and the class's names then changed.
 
 ## Cost

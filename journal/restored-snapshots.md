@@ -25,10 +25,15 @@ restored beside a spare which an image left behind, if the backup is at most one
 The daemon keeps the boot's id in `heard-in-boot`. If it finds another there, it signs no heartbeat and no scheduled release until it has had a neighbour for 5 s,
 and has recorded what that showed. Releases go out meanwhile, and `issuer status` fails with the reason.
 
-These cases remain, and in each no outside input differs:
+These cases remain, and in each but a mirror's no outside input differs:
 
 - The first neighbour lacks the forgotten release too.
 - The issuer has only one-way links, mirrors or parcels. Waiting would cost it an operator at every boot, who could as well follow runbook 7.
 - The snapshot includes the memory, so the boot's id comes back.
 
 An issuer that keeps its state in a bucket has none of them, unless the bucket goes back as well.
+
+## A second reading
+
+A model that wrote none of this agrees with the two runs, and with the cases of a neighbour that is behind, of one-way links and parcels, and of a snapshot with memory.
+**The claim is wrong for a mirror.** One on another disk outlives the snapshot and has the forgotten release, so an outside input does differ. That is [an open bug](bugs/snapshot-ignores-its-own-mirror.md).

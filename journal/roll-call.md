@@ -88,5 +88,8 @@ moment at which the last machine is upgraded.
 **A new release confirms itself.** A routine release that A publishes during the silence is as fresh as its date, although B's revocation will beat it
 in the conflict. Publishing must go on, and that conflict is reported.
 
+**A second reading,** by a model that wrote none of this, agrees with both proofs, with one limit. The second shows that two such machines can share a version. It does not show that a truck which misses one of their releases must then look healthy.
+That follows from naming a signer by its lane. A longer name in each release would end it, at a few bytes for each machine that has ever revoked.
+
 The history explorer gives its machines no names, so none is on a roll there. `tests/issuer/standbys.rs`, `silent_standby_is_named_and_released` and
 `bench/promises.py --bucket` run this code.

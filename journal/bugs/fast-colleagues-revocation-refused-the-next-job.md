@@ -13,3 +13,4 @@ Script: `fast_colleagues_revocation_refuses_the_next_job`.
 - **What no design can fix.** The job may be the very first command since booting. Take two runs, in both of which the colleague's clock is a minute fast.
   In the first, it revokes 5 s before the job begins. In the second, it revokes just after, and the bucket's clock steps 5 s forward before the bucket answers. The job reads the same dates in both, and has no earlier reading to show the step.
   To publish would undo a revocation in the second, so it is refused in both, and works when it is run again. `--if-version` needs no clock.
+- **A second reading,** by a model that wrote none of this, agrees. For the dates to match, the second run's bucket must start 5 s slow, and its colleague be 55 s fast. The job can see neither. The outcome is a refusal, so nothing is undone.

@@ -21,3 +21,6 @@ now lose their diaries and must refuse the routine rival.
 
 A rival can still come from a diary that is put back from a backup, which looks like one that is complete. So it can from `--abandon`, from a key whose medium is read-only, which warns, and from
 a panel of 0.2.0 with a low threshold. A truck that hears both sides fails `--max-age`, and `issuer status` fails too.
+
+**A second reading,** by a model that wrote none of this, agrees about the diary. An approver is offline, and has only the proposal and the diary. Both are the same if the revocation was never made, and the panel must sign in that run.
+It takes a proposer that lacks the revocation too, and a restored diary at every approver who signs both. Afterwards only a higher version can move the truck, and only the panel can sign one.
