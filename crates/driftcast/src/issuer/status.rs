@@ -94,9 +94,7 @@ impl StatusArgs {
         } else {
             let kept = issuer.shared_address().map(|address| format!(", with its state in {address}"));
             writeln!(out, "fleet {}{}\n{}", trust.fleet(), kept.unwrap_or_default(), describe_root(trust.root()))?;
-            // A list's urgent part gets a line only if something is wrong with it.
-            let mut shown = classes.iter().filter(|report| report.class.list_of().is_none() || is_in_doubt(report));
-            shown.try_for_each(|class| writeln!(out, "{}", describe_class(class)))?;
+            with_lists_joined(classes).try_for_each(|class| writeln!(out, "{}", describe_class(&class)))?;
         }
         let mut alarms = alarms(&status);
         alarms.extend(troubles.into_iter().chain(tampering).chain(unread).chain(unsigned));
@@ -338,6 +336,18 @@ fn describe_leftovers(status: &Status) -> Option<String> {
 /// The verb for making a class's last decision again, with and without a capital. Publishing would revive a retired one.
 fn remedy(report: &ClassReport) -> (&'static str, &'static str) {
     if report.retires { ("Retire", "retire") } else { ("Publish", "publish") }
+}
+
+/// A list is one class at the version of its newest release, as on a device. A part that is in doubt keeps its own line.
+fn with_lists_joined(classes: &[ClassReport]) -> impl Iterator<Item = ClassReport> {
+    let shown = classes.iter().filter(|report| report.class.list_of().is_none() || is_in_doubt(report));
+    shown.cloned().map(|mut report| {
+        let urgent = classes.iter().find(|part| part.class.list_of().as_ref() == Some(&report.class));
+        if let Some(urgent) = urgent.filter(|part| !is_in_doubt(part) && !is_in_doubt(&report)) {
+            report.version = report.version.max(urgent.version);
+        }
+        report
+    })
 }
 
 fn describe_class(report: &ClassReport) -> String {

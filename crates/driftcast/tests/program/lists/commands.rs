@@ -38,6 +38,20 @@ fn commands_at_once_lose_nothing_and_an_export_signs_the_routine_changes() {
 }
 
 #[test]
+fn the_issuer_shows_a_list_at_the_version_that_an_up_to_date_device_shows() {
+    let fleet = fleet(b"a\n");
+    for (id, pace) in [("b", "--urgent"), ("c", "--bulk")] {
+        succeeds(list("add", &fleet.path("issuer")).args([id, pace]));
+        let device = fleet.device(id);
+        succeeds(fleet.issuer("export").arg(fleet.path("parcel")));
+        succeeds(device.command("import").arg(fleet.path("parcel")));
+        let (status, version) =
+            (succeeds(&mut fleet.issuer("status")), &device.status()["classes"]["cards"]["version"]);
+        assert!(status.contains(&format!("cards version {version}: a current list")), "{version} is not in {status}");
+    }
+}
+
+#[test]
 fn a_removal_that_names_an_old_state_spares_a_later_addition() {
     let fleet = fleet(b"a\nb\n");
     let issuer = &fleet.path("issuer");
