@@ -18,7 +18,7 @@ The record still has no hostile sender, no modem, and no gateway with enough tru
 
 ## Faults of the product
 
-All are in lists. The record of files found none.
+All but the last are in lists.
 
 | Fault | Outcome |
 |---|---|
@@ -28,6 +28,7 @@ All are in lists. The record of files found none.
 | [An addition that a fast machine signs in an outage can be cleared](bugs/fast-machines-outage-addition-is-cleared.md) | Open. It was found by reading |
 | [A failed change keeps the alarm on](bugs/failed-change-keeps-the-alarm-on.md) | Open |
 | While keys are revoked, a machine's answer can lack the other's last changes | Open. It passes over the objects of the old key until those are uploaded again. The record met that twice, and no script shows it |
+| `fleet report` counted three urgent repeats from `issuer revoke`, and not from their originals | Open. A routine release had followed them. The record met that once, and it was not traced |
 
 ## False complaints
 
@@ -43,6 +44,7 @@ All are in lists. The record of files found none.
 | T2: an unknown age in one `device status` | The bundle was activated during that command | excuses that |
 | A thief's id stayed listed | A machine that had just lost its spare took it for a forgotten one. The manual now says so | excuses it if the log says `restore:fleet` |
 | An id was clear for a second after `issuer revoke` | Only a machine without the bucket had it, whose releases pass for a thief's | excuses that for 30 s |
+| A sound machine refused a removal with 409 | The state was another machine's, and had a change that was still being uploaded | excuses that while such a change is unacknowledged |
 | A command could not sign during a rotation | Its machine had yet to get the new key | excuses that message, as it did for `revoke` |
 | Nothing agreed after a machine was lost in an outage | The manual asks for `list resume` | has an operator who runs it, and faults a needless call for it |
 

@@ -88,6 +88,8 @@ def check(events):
     for e in of['add'] + of['remove']:
         is_hurt = suffered({f['kind_of'] for f in of['fault']} - {'cut'}, e['t0'] - 2, e['t1'], None if has_bucket and e['k'] == 'remove' else e['m'])
         is_hurt |= has_bucket and suffered(['revoke', 'theft'] + ['rotate'] * ('has no intact key' in e['got'].get('error', '')), e['t0'], e['t1'])  # the other machine has yet to be given the new key
+        if e.get('code') == 409 and e['state']['by'] != e['m']:  # the state may have a change that was still on its way to the bucket
+            is_hurt |= any(c['m'] == e['state']['by'] and c['t0'] < e['state']['s1'] and e['t0'] < c['t1'] for c in of['add'] + of['remove'])
         claim('a sound machine takes a change', e['fate'] == 'done' or is_hurt or (e['k'] == 'remove' and e['state']['alone']), e)
         if e['fate'] == 'done' and e['got']['only_here']:
             claim('only a machine without its bucket says so', has_bucket, e)
