@@ -31,6 +31,7 @@ always wins. So an upgrade or a new card moves no device out of its stage.
 
 A machine with none of these sources still draws at random. There a wiped pilot and a new clone read the same bytes. One should repeat a number and the other should not, so no rule suits both.
 A device that drew under 0.2.0 changes its number once, at its first wipe. Replacing saved draws at the upgrade would instead have changed every stage that was under way.
+A second reader, who wrote none of this, agrees with the pair of runs for a machine without an id. The case of 0.2.0 is a choice, and no proof.
 
 ## The counts
 
