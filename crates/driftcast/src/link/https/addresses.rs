@@ -101,6 +101,11 @@ impl Addresses {
         locked(&self.record).last_move.is_none_or(|(at, gap)| at.elapsed() >= gap)
     }
 
+    /// The time from the last move to the next, in whole seconds, unless all has been well since.
+    pub fn gap(&self) -> Option<Duration> {
+        locked(&self.record).last_move.map(|(_, gap)| gap)
+    }
+
     /// Whether the last lookup gave more than one.
     pub fn are_several(&self) -> bool {
         locked(&self.record).found.windows(2).any(|pair| pair[0] != pair[1])

@@ -162,6 +162,7 @@ impl Poller<'_> {
             }
         }
         self.heartbeat_turns = 0;
+        let wait = self.patience(wait).await;
         let (began, wait) = (Instant::now(), Some(wait).filter(|_| may_wait && self.tag.is_some()));
         let round = self.round.clone();
         let answer = self.poll(wait).await.context("cannot get its head");
@@ -198,6 +199,21 @@ impl Poller<'_> {
             () = session.is_time_to_leave() => self.paid_at = Instant::now(),
         }
         Ok(())
+    }
+
+    /// How much of `wait` a poll may be held. A server is judged and left only between polls, so one that is in doubt gets less.
+    async fn patience(&self, wait: Duration) -> Duration {
+        let (session, head) = (self.session, self.session.head.borrow().clone());
+        let lacks = move |wiring: &mut Wiring| head.and_then(|head| wiring.node().lacked_by(&head)).is_some();
+        let limit = match session.needs_other_head() {
+            true => session.client.route.addresses.gap(),
+            false => session.ask(lacks).await.then_some(HELD),
+        };
+        let Some(limit) = limit.filter(|limit| *limit < wait) else { return wait };
+        // Every server looks stale while the issuer is silent. A budget then pays for a few early moves, but not for more polls all day.
+        let can_pay =
+            move |wiring: &mut Wiring| wiring.meter().is_none_or(|it| wait <= SPOT_CHECK && it.can_spare_probes());
+        if session.ask(can_pay).await { limit } else { wait }
     }
 
     async fn poll(&mut self, wait: Option<Duration>) -> Result<Answer> {

@@ -98,7 +98,7 @@ impl Session {
     }
 
     /// Whether the server answers, but does not offer what it should. Only a poll of another can then help.
-    fn needs_other_head(&self) -> bool {
+    pub fn needs_other_head(&self) -> bool {
         [Topic::Behind, Topic::Heartbeats, Topic::Withheld].into_iter().any(|topic| self.has_problem(topic))
     }
 
