@@ -190,6 +190,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [Checking the promises from outside](checking-promises.md)
 - [Checking the issuer's history from outside](checking-the-issuer.md)
 - [What readers who wrote none of it found](independent-check.md)
+- [A newcomer's trial of 0.3.0](a-newcomers-trial.md)
 - [Does a test fail when a defence is taken out?](defences.md)
 - [Taking back the checkers' excuses](stricter-checkers.md)
 - [Checks that asked less](checks-that-asked-less.md)
