@@ -2,7 +2,7 @@
 
 Scripts: `spent_truck_asks_only_for_heartbeats` and `delegates_rollback_reaches_a_spent_truck_by_mirror`. The fault was in the scripts.
 
-- **Found by** running copies side by side on 32 cores. The first script failed in 1 of 17 runs at a load of about 200, and in each of the ten runs that we read at a load of 340.
+- **Found by** running copies side by side on 32 cores. The first script failed in 1 of 17 runs at a load of about 200, and in all 20 at a load of 340.
 - **How it showed.** The truck's polls stopped for 17 minutes or more of its time. Its budget's file showed that the claims of polls and of probes were both empty.
 - **Cause.** The truck's clock runs 40 times as fast, and so do its polls. But [only elapsed time refills a budget](../only-elapsed-time-refills.md), and the daemon asks the kernel for that, past libfaketime.
   So the truck had a fortieth of its refill. Its probes paid for seven polls in all, and each 11 s that the set-up's commands took on a busy machine used one.
