@@ -25,6 +25,7 @@ All but the last are in lists.
 | [After a theft, a base was signed every 3 s without end](bugs/theft-made-a-list-be-signed-without-end.md) | Fixed. The record had met it before, and its operator had been blamed |
 | [An early addition cost a restored issuer its forgotten ids](bugs/early-addition-costs-the-forgotten-ids.md), which devices then called clear | They now cannot tell, until the operator has added the ids again |
 | [A base's upkeep replaced an overheard addition](bugs/upkeep-replaced-an-overheard-addition.md) | Fixed |
+| [A forgotten base satisfied a restored issuer's urgent file](bugs/forgotten-base-satisfied-a-backups-urgent-file.md) | Fixed |
 | [An addition that a fast machine signs in an outage can be cleared](bugs/fast-machines-outage-addition-is-cleared.md) | Open. It was found by reading |
 | [A failed change keeps the alarm on](bugs/failed-change-keeps-the-alarm-on.md) | Open |
 | While keys are revoked, a machine's answer can lack the other's last changes | Open. It passes over the objects of the old key until those are uploaded again. The record met that twice, and no script shows it |
@@ -48,9 +49,12 @@ All but the last are in lists.
 | A command could not sign during a rotation | Its machine had yet to get the new key | excuses that message, as it did for `revoke` |
 | Nothing agreed after a machine was lost in an outage | The manual asks for `list resume` | has an operator who runs it, and faults a needless call for it |
 
+One run upgraded devices before the issuer, which the manual does not allow. The issuer of 0.2.0 lost its spare and made up an urgent version for a rollback. After its next urgent release, five upgraded devices showed `disputed`
+for that version, while its own status passed. That false alarm ended with a later release, and the claim is unchanged.
+
 ## Why it is not in CI
 
-`tests/record/short` plays the two stories that an earlier checker had missed, and plants a lie about each. Its failures by chance had three causes.
+`tests/record/short` plays the two stories that an earlier checker had missed, and plants a lie about each. On 0.2.0, which has the first story's bug, it complains of that. Its failures by chance had three causes.
 
 1. **The checker's own mistakes,** which are in the table above.
 2. **The load's races.** A story's command could be rightly refused, so that there was no place for a lie. A runner that joined by a cut-off machine's trust file also told the bucket of that machine's revocation. A story is now played until it takes, and runners wait.

@@ -267,7 +267,9 @@ impl Attempt<'_> {
             Err(files) => self.mended(files, || list::create([], 0).base, self.now_s + 1),
         };
         let may_displace = self.doubt == Some(Doubt::Restored) && self.standing.may_displace_additions(self.machine);
-        if may_displace && editor.is_complete() {
+        // The base that the backup's own file awaited may be a forgotten one.
+        let is_of_backup = self.standing.ledger.state.restores.may_lack_release(self.standing.urgent.class);
+        if may_displace && (editor.is_complete() || is_of_backup) {
             let Files { base, urgent } = editor.files().clone();
             editor = self.stand_in(Some(base), ids_in(urgent, false), false);
         }

@@ -342,3 +342,33 @@ fn an_addition_that_is_overheard_while_a_base_is_made_is_not_replaced_in_silence
     assert!(urgent_files.all(|release| release.overlooks(&theirs)), "a device would call `theirs` clear");
     assert_eq!(doubt(&desk), Some(Doubt::Overheard));
 }
+
+#[test]
+fn a_backup_whose_urgent_file_awaits_a_base_takes_no_forgotten_base_for_that() {
+    let rig = Rig::new(1);
+    let restore = |backup| {
+        rig.disk.wipe();
+        rig.disk.restore(backup);
+    };
+    let add = |id| {
+        let desk = Desk::open(&rig);
+        desk.add(id, Pace::Urgent);
+        desk.sign(Round::Urgent);
+    };
+    let file = |part| ListFile::open(rig.exported(part).unwrap().1.into()).unwrap();
+    Desk::create(&rig, "a");
+    let backup = rig.disk.snapshot(&rig.paths.dir);
+    restore(&backup);
+    add("early");
+    let backup = rig.disk.snapshot(&rig.paths.dir);
+    resume(&rig, "");
+    add("forgotten");
+    let base = file("cards");
+
+    rig.clock.set(Timestamp(rig.tick().0 + 6_000));
+    restore(&backup);
+    add("new");
+    let found = |id| look_up(&ids(id)[0], Some(&base), Some(&file("cards+urgent")));
+    assert!(found("new") == Finding::Listed && found("early") == Finding::Listed);
+    assert!(found("forgotten") != Finding::Clear);
+}
