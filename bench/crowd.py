@@ -14,6 +14,8 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections import Counter
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
@@ -52,29 +54,50 @@ def broken_promises(published: list[Line], lines: list[Line]) -> set[str]:
     return broken
 
 
-def print_times(published: list[Line], lines: list[Line]) -> None:
+def wrong_answers(additions: list[Line], lines: list[Line]) -> set[str]:
+    """Takes it that no id was removed."""
+    sent_ms, listed, wrong = {(it["list"], it["id"]): it["sent_unix_ms"] for it in additions}, Counter[tuple[str, str]](), set()
+    for line in (it for it in lines if it["event"] == "answered"):
+        key = line["list"], line["id"]
+        if not line["listed"]:
+            wrong.add(f"{' '.join(key)}: a truck ceased to list it")
+        elif line["unix_ms"] + SKEW_MS < sent_ms.get(key, math.inf):
+            wrong.add(f"{' '.join(key)}: a truck listed it, and nobody had added it")
+        listed[key] += line["trucks"] * line["listed"]
     trucks = sum(it["trucks"] for it in lines if it["event"] == "start")
-    moves = sorted((it for it in lines if it["event"] == "activated"), key=lambda it: it["unix_ms"])
+    return wrong | {f"{' '.join(key)}: fewer than 99% list it" for key in sent_ms if 100 * listed[key] < 99 * trucks}
+
+
+def spread(moves: Iterable[Line], trucks: int, since_ms: int) -> str:
+    reached, times = 0, dict.fromkeys([50, 90, 99, 100], math.inf)
+    for move in sorted(moves, key=lambda it: it["unix_ms"]):
+        reached += move["trucks"]
+        for percent in (it for it in times if 100 * reached >= it * trucks):
+            times[percent] = min(times[percent], (move["unix_ms"] - since_ms) / 1e3)
+    return f"{reached} of {trucks} trucks; " + ", ".join(f"{percent}% after {time_s:.1f} s" for percent, time_s in times.items())
+
+
+def print_times(published: list[Line], additions: list[Line], lines: list[Line]) -> None:
+    trucks = sum(it["trucks"] for it in lines if it["event"] == "start")
+    moves, answers = ([it for it in lines if it["event"] == event] for event in ("activated", "answered"))
     for (name, version), release in sorted({(it["class"], it["version"]): it for it in published}.items()):
-        reached, times = 0, dict.fromkeys([50, 99, 100], math.inf)
-        for move in (it for it in moves if it["class"] == name and (it["before"] or 0) < version <= it["version"]):
-            reached += move["trucks"]
-            for percent in (it for it in times if 100 * reached >= it * trucks):
-                times[percent] = min(times[percent], (move["unix_ms"] - release["issued_unix_ms"]) / 1e3)
-        shares = ", ".join(f"{percent}% after {time_s:.1f} s" for percent, time_s in times.items())
-        print(f"{name} {version} or later: {reached} of {trucks} trucks; {shares}")
+        own = (it for it in moves if it["class"] == name and (it["before"] or 0) < version <= it["version"])
+        print(f"{name} {version} or later: {spread(own, trucks, release['issued_unix_ms'])}")
+    for added in additions:
+        own = (it for it in answers if it["id"] == added["id"] and it["list"] == added["list"] and it["listed"])
+        print(f"{added['list']} {added['id']} is listed: {spread(own, trucks, added['acked_unix_ms'])}")
 
 
-def check(logs: list[Path], records: list[Path]) -> bool:
+def check(logs: list[Path], records: list[Path], additions: list[Line]) -> bool:
     published, crowds = [line for log in logs for line in lines_of(log)], [lines_of(record) for record in records]
     lines = [line for crowd in crowds for line in crowd]
-    print_times(published, lines)
+    print_times(published, additions, lines)
     usages = [{**it, "trucks": crowd[0]["trucks"]} for crowd in crowds for it in crowd if it["event"] == "usage"]
     if usages:
         memory, cpu_s = (max(it[name] / it["trucks"] for it in usages) for name in ("resident_bytes", "cpu_s"))
         print(f"a truck took at most {memory / 1e3:.0f} kB and {cpu_s * 1e3:.1f} ms of CPU")
         print(f"a crowd kept frames waiting for at most {max(it['lag_s'] for it in usages):.1f} s")
-    broken = broken_promises(published, lines)
+    broken = broken_promises(published, lines) | wrong_answers(additions, lines)
     print("\n".join(f"BROKEN: {it}" for it in sorted(broken)) or "the records break no promise")
     return not broken
 
@@ -130,7 +153,7 @@ def rehearse(driftcast: str, crowd: str, trucks: int) -> bool:
     peers = [json.loads(sh(f"./driftcast device status issuer{site}/relay --json"))["transports"][0]["peers"] for site in SITES]
     print(f"the issuers know of {peers} peers")
     sh("".join(f"./driftcast issuer log issuer{site} --json >>published;" for site in SITES))
-    return check([Path("published")], [Path(f"crowd{site}.out") for site in SITES]) and has_run and max(peers) <= len(gateways)
+    return check([Path("published")], [Path(f"crowd{site}.out") for site in SITES], []) and has_run and max(peers) <= len(gateways)
 
 
 def main() -> None:
@@ -138,13 +161,16 @@ def main() -> None:
     verbs = parser.add_subparsers(dest="verb", required=True)
     checking, rehearsing = verbs.add_parser("check"), verbs.add_parser("rehearse")
     checking.add_argument("--log", type=Path, action="append", required=True, help="what `issuer log --json` printed")
+    checking.add_argument(
+        "--additions", type=Path, help="a JSON line with list, id, sent_unix_ms and acked_unix_ms for each added id of --ask"
+    )
     checking.add_argument("records", type=Path, nargs="+", help="what each crowd printed")
     for program in "driftcast", "crowd":
         rehearsing.add_argument(program, type=os.path.abspath)
     rehearsing.add_argument("--trucks", type=int, default=2_000, help="in each of the two crowds")
     args = parser.parse_args()
     if args.verb == "check":
-        sys.exit(not check(args.log, args.records))
+        sys.exit(not check(args.log, args.records, lines_of(args.additions) if args.additions else []))
     if os.getpid() == 1:
         sys.exit(not rehearse(args.driftcast, args.crowd, args.trucks))
     with tempfile.TemporaryDirectory() as folder:

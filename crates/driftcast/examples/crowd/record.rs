@@ -5,6 +5,7 @@ use std::sync::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
 
 use driftcast::daemon::Clock;
+use driftcast_core::patch::list::Id;
 use driftcast_core::{ClassName, Now, Version};
 use rustix::time::{ClockId, clock_gettime};
 use serde_json::{Value, json};
@@ -18,6 +19,8 @@ type Held = (ClassName, Version, Option<[u8; 32]>);
 pub struct Record {
     /// How many trucks moved to it, from each version.
     activations: Mutex<BTreeMap<(Held, Option<Version>), u64>>,
+    /// How many trucks have begun to find an id in a list, or have ceased to.
+    answers: Mutex<BTreeMap<(ClassName, Id, bool), u64>>,
     /// How many trucks report it, and the latest time of issue that their ages imply.
     statuses: Mutex<BTreeMap<Held, (u64, Option<i64>)>>,
 }
@@ -35,12 +38,11 @@ fn say_of(event: &str, (class, version, sha256): Held, trucks: u64, (name, value
     );
 }
 
-impl Record {
-    pub fn start(trucks: usize) -> Self {
-        say("start", json!({ "trucks": trucks }));
-        Self::default()
-    }
+pub fn say_start(trucks: usize) {
+    say("start", json!({ "trucks": trucks }));
+}
 
+impl Record {
     pub fn note_activation(&self, before: Option<Version>, it: &Activation) {
         *self
             .activations
@@ -50,7 +52,11 @@ impl Record {
             .or_default() += 1;
     }
 
-    pub fn note_status(&self, now: Now, cab: &Cab) {
+    pub fn note_answer(&self, list: &ClassName, id: &Id, is_listed: bool) {
+        *self.answers.lock().unwrap().entry((list.clone(), id.clone(), is_listed)).or_default() += 1;
+    }
+
+    pub fn note_status(&self, (cab, now): (&Cab, Now)) {
         for (class, status) in cab.node.status(now).classes {
             let (Some(version), sha256) = (status.version, cab.active_sha256(&class)) else { continue };
             let mut statuses = self.statuses.lock().unwrap();
@@ -60,16 +66,21 @@ impl Record {
         }
     }
 
-    /// Prints what has been noted since the last call, and what the process has used.
-    pub fn print(&self, board: &Board) {
+    /// Prints the activations and answers that have been noted since the last call.
+    pub fn print_changes(&self) {
         let activations = std::mem::take(&mut *self.activations.lock().unwrap());
         for ((held, before), trucks) in activations {
             say_of("activated", held, trucks, ("before", before.map(|it| it.0).into()));
         }
-        let statuses = std::mem::take(&mut *self.statuses.lock().unwrap());
-        if statuses.is_empty() {
-            return;
+        let answers = std::mem::take(&mut *self.answers.lock().unwrap());
+        for ((list, id, is_listed), trucks) in answers {
+            say("answered", json!({"list": list, "id": id.to_string(), "listed": is_listed, "trucks": trucks}));
         }
+    }
+
+    /// The same for the statuses, with what the process has used.
+    pub fn print_state(&self, board: &Board) {
+        let statuses = std::mem::take(&mut *self.statuses.lock().unwrap());
         for (held, (trucks, issued_ms)) in statuses {
             say_of("status", held, trucks, ("issued_unix_ms", issued_ms.into()));
         }

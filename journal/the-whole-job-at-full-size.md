@@ -1,0 +1,12 @@
+# The whole job at full size
+
+## The question, written before the run
+
+[The whole job](the-whole-job.md) ran with half of the fleet, and 99.8% of its trucks were light. A million real nodes need over 100 GB, and over a thousand seconds of processor time for each revocation.
+So one machine leaves this open:
+
+**Do a million real nodes list an id as soon as the light trucks did, over real round trips and loss, also in a burst, beside a bundle, and when a gateway and an issuer machine are lost?**
+That includes what no run has had: 750,000 trucks that know the gateways by one name, and try its other addresses when theirs is silent or slow.
+
+The borrowed machines' network is tunnelled, and [carried 125,000 datagrams a second](a-million-real-nodes.md) for each. So it cannot say whether a gateway fills 10 Gbit/s, or whether 8 MB reach all in an hour.
+The bulk is cut to fit, and those two questions stay open.
