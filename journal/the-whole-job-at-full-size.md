@@ -10,3 +10,6 @@ That includes what no run has had: 750,000 trucks that know the gateways by one 
 
 The borrowed machines' network is tunnelled, and [carried 125,000 datagrams a second](a-million-real-nodes.md) for each. So it cannot say whether a gateway fills 10 Gbit/s, or whether 8 MB reach all in an hour.
 The bulk is cut to fit, and those two questions stay open.
+
+In a rehearsal with 4,000 nodes, each took 1.4 ms for a revocation, and 55 µs a second while idle. So the nodes need about 500 cores if their own work is to add under 3 s, and fewer could not show the target of 5.
+A first stage with four of their 68 machines checks the set-up, and measures what the tunnels carry.
