@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 
 use driftcast_core::node::{Path, PeerFrame, PeerReport, Stock, Traffic};
 use driftcast_core::wire::draw::Draw;
-use driftcast_core::wire::{self, Part};
+use driftcast_core::wire::{self, Part, Priority, Request};
 use driftcast_core::{Uptime, Version};
 use driftcast_store::locked;
 
@@ -334,13 +334,18 @@ impl Visit<'_> {
     fn serve(&mut self, report: &PeerReport) -> Option<()> {
         let stocks = &self.bulletin.news.stocks;
         let asked = |request| stocks.iter().find_map(|(.., stock)| Some((stock, stock.asked_by(request)?)));
-        let asked: Vec<_> = report.requests.iter().map(asked).collect::<Option<_>>()?;
+        // The report itself is urgent while its guest lacks a revocation, whatever it requests.
+        let is_urgent = |request: &Request| request.priority == Priority::Urgent;
+        let traffic = Traffic::of(report.requests.iter().any(is_urgent));
+        let passes_sweep = traffic == Traffic::Urgent && self.backlog.is_urgent;
+        let requests = report.requests.iter().filter(|request| is_urgent(request) || !passes_sweep);
+        let asked: Vec<_> = requests.map(asked).collect::<Option<_>>()?;
         let bytes: usize = asked.iter().map(|(stock, symbols)| stock.bytes_of(*symbols)).sum();
         let is_small = bytes <= SERVED_BYTES && airtime_us(bytes, report.state.rate_bps) <= BURST_US;
         let leaves = asked.iter().map(|(_, symbols)| *symbols).fold(LEAST_SERVED_LEAVES, u32::max);
         let served = self.row.progress.served.checked_add(leaves.try_into().ok()?);
         let served = served.filter(|_| is_small)?;
-        if !self.has_rate_for(bytes, report.traffic) {
+        if !self.has_rate_for(bytes, traffic) {
             // The guest asks again. A link would only move a crowd's wait to the node's thread.
             return self.bulletin.is_crowded.then_some(());
         }

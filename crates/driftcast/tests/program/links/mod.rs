@@ -8,6 +8,7 @@ mod editions;
 mod gateways;
 mod kiss;
 mod namespaces;
+mod precedence;
 mod program;
 pub mod rigs;
 mod rows;
