@@ -13,3 +13,9 @@ The bulk is cut to fit, and those two questions stay open.
 
 In a rehearsal with 4,000 nodes, each took 1.4 ms for a revocation, and 55 µs a second while idle. So the nodes need about 500 cores if their own work is to add under 3 s, and fewer could not show the target of 5.
 A first stage with four of their 68 machines checks the set-up, and measures what the tunnels carry.
+
+## The second question, written before the second run
+
+In the first run a bundle stopped all pushes, and the losses fell into that time. One machine did not bring the stall about with 8,000 nodes, since it needs a request every few milliseconds.
+
+**Does the fix end that stall with a million nodes, and what do the losses cost by themselves?** The nodes get five cores on each machine in place of eight, since the gateways' network and not their work set the times.
