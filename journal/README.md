@@ -230,6 +230,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [The whole fleet's day with the first relay](whole-day-format-1.md)
 - [What the fixes cost in speed](cost-of-the-fixes.md)
 - [The whole job at once](the-whole-job.md)
+- [The whole job at full size](the-whole-job-at-full-size.md)
 
 ## The code's structure
 

@@ -15,7 +15,29 @@ My guess is that the tunnels carry some 40,000 packets a second for each machine
 
 ## The answer
 
-They do, at 82f9ab11. [scale.md](../docs/scale.md#a-million-real-nodes) has the figures. The run took 15 minutes and 52 core-hours.
+They do, at 82f9ab11. The run took 15 minutes and 52 core-hours.
+
+Two issuers and four gateways served 1,000,800 real nodes, which ran as [crowds](../docs/benchmarks.md) on 24 machines. Each node used two gateways, picked at random.
+Half of each kind were at each of two sites, with a round trip of 40 ms and 2% loss between them. **Every node got every revocation or a later one, and the record breaks no promise.**
+
+| Seconds from `publish` until it is active on | Half | 99% | All |
+|---|---|---|---|
+| A patch of 408 bytes | 11 | 31 | 53 |
+| A whole bundle of 1.8 kB, from the other issuer | 5 | 16 | 48 |
+| A patch; a gateway's machine is lost for good as its push begins | 16 | 41 | 145 |
+| A patch; the sites are split for its first 57 s | 60 | 95 | 184 |
+| A patch; a second gateway loses power, and restarts with no rows | 28 | 106 | 249 |
+| The same, but it restarts with its rows | 21 | 61 | 108 |
+
+The faults came in that order, and each row is one run. The split caught the last nodes of the third row. During the split, 416,521 nodes got the revocation, and about 417,000 had a path to it.
+
+The test's own machines limited these times.
+
+- A node took about 4 ms to verify and apply a patch, and 5,200 shared each core. In the first row, the quickest machine's nodes reached 99% in 15 s, and the slowest one's in 50 s.
+- The network was tunnelled through the machines' cores, and carried about 125,000 datagrams and answers a second for each. So the gateways had `rate=600Mbit`, and a push to 500,000 rows took 5 to 6 s.
+
+A gateway used up to two of its four cores, and 160 MB. The machines were virtual, with eight AMD EPYC cores, or four for an issuer, and their speeds may differ by a factor of 2.
+The issuers shared no bucket.
 
 Both of my guesses were wrong. The tunnels carried three times as much. The nodes took 4 ms for a patch and not 1, so their work added 20 s or more, and it
 hides most of what the gateways do. The whole bundle was quicker than the patch for that reason. Four times the machines would have shown the gateways' own time, but the

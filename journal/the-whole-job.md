@@ -114,3 +114,5 @@ Do four gateways with four cores and 10 Gbit/s each keep these times with a mill
 
 It needs four machines for the gateways, one for the issuers, and about 24 with eight cores for `crowd`, as in [the run of a million real nodes](a-million-real-nodes.md). The benchmark's own load runs only on one machine,
 and `crowd` has no option for a truck's classes yet. One machine with 64 cores would answer the first point, with `DRIFTCAST_TRUCKS=1000000 DRIFTCAST_GATEWAY_CORES=4 DRIFTCAST_MBIT=2500`.
+
+[A later run](the-whole-job-at-full-size.md) had a million real nodes, on a network that could answer only the last two points.
