@@ -31,7 +31,7 @@ A push is made on a desk, from that state to the newest. So there is one mechani
 - A waking crowd first took 34 s and 205 µs a truck, and 8 trucks lacked a revocation after 110 s. It now takes 11.4 s and 100 µs, with none left. Three changes went in together:
   challenges are rationed only while the processor holds a push up, and not the uplink; a push's frames leave as one segmented datagram; and a queued truck is quiet for 15 s in place of 8. The 8 trucks were [probably the benchmark's own fault](measuring-a-million.md#an-ordinary-day).
 - The target of 80 µs is missed. A waking truck sends 10.5 datagrams and gets 12.8, of which the push is six. The rest are the handshake, its retries, and the reports before and after. The kernel has 73% of the time.
-  A later run gave 93 µs. A truck sent 5.3 polls where three would do, and 4.2 echoes and reports where two would. The gateway's sockets had dropped 1.7 datagrams for each truck. Nothing was tried against that.
+  A later run gave 93 µs. A truck sent 5.3 polls where three would do, and 4.2 echoes and reports where two would. The gateway's sockets had dropped 1.7 datagrams for each truck. [A larger buffer](two-misses-of-a-gateway.md#waking-trucks) was no cure.
 - After a restart the gateway knows no earlier digest or log position, so waking trucks get statements and draw the steps. With 30,000 trucks on a busy machine, that took 21 s in place of 12.
 
 ## Options

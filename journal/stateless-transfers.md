@@ -54,7 +54,7 @@ Links keep a sixteenth of the rate and frames cost 1.15 times their symbols, so 
 
 So it is 1.3 to 1.9 times nginx, and misses twice. The host held the second run's processors back for 19 s in all. The first version was built without link-time optimisation, so its column also has that difference.
 The four cores were 87 to 99% busy. In a profile of 50 kB, the kernel had 59% of the time, with loopback's delivery, and no function of ours stood out. A bare loop sends 58 to 67 Gbit/s a core with full batches.
-Short transfers fall far below that because a window starts at ten frames, and each ask costs a datagram in, a look at the socket and a system call out. Longer first bursts would close some of the gap, and [overflow short queues](pacing-a-drawer.md).
+Short transfers fall far below that because a window starts at ten frames, and each ask costs a datagram in, a look at the socket and a system call out. Longer first bursts would close some of the gap, and [overflow short queues](pacing-a-drawer.md). [Later attempts](two-misses-of-a-gateway.md) have a fuller profile.
 
 **All wake, three revocations behind in three classes.** These are 10,000 real nodes, with 2% loss and no delay. Their steps come in [pushes](pushes-from-a-chronicle.md), so none draws.
 
