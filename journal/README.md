@@ -125,6 +125,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [A gateway keeps no state for a transfer](stateless-transfers.md)
 - [Each guest is pushed what it lacks, from a chronicle](pushes-from-a-chronicle.md)
 - [Pacing a drawer](pacing-a-drawer.md)
+- [Two targets that a gateway misses](two-misses-of-a-gateway.md)
 - [A truck is sent only the classes that it takes](only-the-classes-taken.md)
 - [Editions for a gateway's idle guests](editions-for-idle-guests.md)
 - [When a gateway is ready](ready-gateways.md)
