@@ -28,10 +28,10 @@ and this machine could not keep four busy. That difference was not traced. The t
 | A plain loop over a proof's nodes, with its size inlined | 17.6 to 18.5 | 46 to 47% | A tenth less time. Not kept, since a release is linked with optimisation and may inline the same. That was not measured |
 | That, and giving the kernel the symbols where they lie | 15.4 to 16.3 | 60 to 61% | Worse. Our copy fell from 14% to 3, and the kernel's rose from 6% to 23 |
 
-Five earlier runs of each ranged from 11 to 19, and could not tell them apart. The kernel's share is the steadier measure, since the loop does not change the kernel's work.
+Five or six earlier runs of each ranged from 11 to 19, and could not tell them apart. The kernel's share is the steadier measure, since the loop does not change the kernel's work.
 
 **What stands in the way.** Each frame's proof is planned and gathered afresh, and each byte is copied twice. The second attempt shows that the copy cannot simply be dropped: the kernel is slower with a hundred short pieces than we are.
-Nearly half of the time in the gathering is one load of a node, which points to the cache. Frames that are made once for a usual `mtu` would remove both, and [cost bytes on the wire](stateless-transfers.md#the-design).
+Nearly half of the time in the function that copies a node is its one load, which points to the cache. Frames that are made once for a usual `mtu` would remove both, and [cost bytes on the wire](stateless-transfers.md#the-design).
 At 10 Gbit/s the uplink fills with about two cores, so an operator would gain nothing yet.
 
 ## Waking trucks
