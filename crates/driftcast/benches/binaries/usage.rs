@@ -1,7 +1,7 @@
 //! What the kernel says that a process has used.
 
 use std::fs;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use crate::support::Process;
 
@@ -29,12 +29,10 @@ pub fn written_bytes(process: &Process) -> f64 {
     field(process, "io", "wchar:").unwrap().max(field(process, "io", "write_bytes:").unwrap())
 }
 
-/// User and system time of all its threads.
+/// User and system time of all its threads. `/proc` has that only in ticks of 10 ms, which hide what a small change costs.
 pub fn cpu_s(process: &Process) -> f64 {
-    let stat = fs::read_to_string(format!("/proc/{}/stat", process.id())).unwrap();
-    let after_name = stat.rsplit_once(')').unwrap().1.split_whitespace();
-    let ticks: f64 = after_name.skip(11).take(2).map(|ticks| ticks.parse::<f64>().unwrap()).sum();
-    ticks / rustix::param::clock_ticks_per_second() as f64
+    let clock = nix::time::clock_getcpuclockid(nix::unistd::Pid::from_raw(process.id() as i32)).unwrap();
+    Duration::from(clock.now().unwrap()).as_secs_f64()
 }
 
 /// The percentage of one core that it uses while `work` runs.
