@@ -114,7 +114,7 @@ def serve_names(addresses: list[str]) -> None:
 def measure(case: Case, args: argparse.Namespace) -> dict[str, float]:
     """Runs in the case's own namespaces and directory."""
     nat, cab = build_carrier(case.nat_s)
-    addresses = GATEWAYS[:1] if case.trouble == "moves" else GATEWAYS[:]
+    addresses = GATEWAYS[:1] if case.trouble == "moves" or args.one_address else GATEWAYS[:]
     serve_names(addresses)
     fleet_program = args.gateways or args.program
 
@@ -196,6 +196,7 @@ def main() -> None:
     parser.add_argument("cases", nargs="*", help=f"of {', '.join(CASES)}; all by default")
     parser.add_argument("--gateways", type=os.path.abspath, help="another program for the issuer and the gateways")
     parser.add_argument("--no-options", action="store_true", help="for a program that lacks nat= and confirm=")
+    parser.add_argument("--one-address", action="store_true", help="for idle cases: the name has one gateway, not two")
     parser.add_argument("--idle-s", type=int, default=1_800, help="a multiple of the 900 s between confirmations")
     parser.add_argument("--loss-percent", type=int, default=0, help="in each direction; what is lost is still billed")
     parser.add_argument("--inside", nargs=2, help=argparse.SUPPRESS)
