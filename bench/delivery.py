@@ -14,6 +14,7 @@ import json
 import random
 import statistics
 import string
+import subprocess
 import tarfile
 import time
 from collections.abc import Callable, Iterator
@@ -131,7 +132,14 @@ class Pair(Site):
         # The last delivery's work ends meanwhile, and the daemons' timers are met at a random point.
         time.sleep(random.uniform(1, 1.5) if LINKS[self.link] else 0)
         former, began = identity(), time.monotonic()
-        run(self.program, "issuer", "publish", "issuer", name, "bundle", *flags)
+        publish = (self.program, "issuer", "publish", "issuer", name, "bundle", *flags)
+        try:
+            run(*publish)
+        except subprocess.CalledProcessError as refusal:
+            # A random edit can reverse an earlier one. It is then confirmed as the message asks, and both tries count.
+            if "the file reverses what was published urgently" not in refusal.stderr:
+                raise
+            run(*publish, "--if-version", refusal.stderr.split()[-1])
         published = time.monotonic()
         if self.link == "parcel":
             run(self.program, "issuer", "export", "issuer", "parcel")
