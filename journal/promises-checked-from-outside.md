@@ -26,7 +26,7 @@ All but the last are in lists.
 | [An early addition cost a restored issuer its forgotten ids](bugs/early-addition-costs-the-forgotten-ids.md), which devices then called clear | They now cannot tell, until the operator has added the ids again |
 | [A base's upkeep replaced an overheard addition](bugs/upkeep-replaced-an-overheard-addition.md) | Fixed |
 | [A forgotten base satisfied a restored issuer's urgent file](bugs/forgotten-base-satisfied-a-backups-urgent-file.md) | Fixed |
-| [An addition that a fast machine signs in an outage can be cleared](bugs/fast-machines-outage-addition-is-cleared.md) | Open. It was found by reading |
+| [An addition that a fast machine signs in an outage can be cleared](bugs/fast-machines-outage-addition-is-cleared.md) | Fixed. It was found by reading |
 | [A failed change keeps the alarm on](bugs/failed-change-keeps-the-alarm-on.md) | Open |
 | While keys are revoked, a machine's answer can lack the other's last changes | Open. It passes over the objects of the old key until those are uploaded again. The record met that twice, and no script shows it |
 | `fleet report` counted three urgent repeats from `issuer revoke`, and not from their originals | Open. A routine release had followed them. The record met that once, and it was not traced |

@@ -1,14 +1,24 @@
-# An addition that a fast machine signs in an outage can be cleared
+# An addition that a fast machine signed in an outage could be cleared
 
-Script: `fast_machines_outage_addition_is_cleared`. The bug is open.
+Scripts: `fast_machines_outage_addition_is_cleared` and `lost_fast_machines_addition_waits_for_the_operator`. Both fail without the fix, and held in ten runs each with it.
 
 - **Found by** looking for [the upkeep's mistake](upkeep-replaced-an-overheard-addition.md) elsewhere.
-- **How it shows.** A machine without the bucket signs an urgent addition, and its clock is ahead by more than the time until another machine's next one. If that other signer has not read the first one's file,
-  devices go from listed to clear. A runner never reads it, and a daemon takes up to a second. The id is listed again once the first machine has the bucket.
-- **Cause.** The later release would lose to the one that is dated ahead, so it replaces that by name. Its version vector then says that it knew of the addition.
+- **How it showed.** A machine without the bucket signed an urgent addition, and its clock was ahead by more than the time until another machine's next one. If that other signer had not read the first one's file,
+  devices went from listed to clear. A runner never reads it, and a daemon takes up to a second. The id was listed again once the first machine had the bucket.
+- **Cause.** The later release would lose to the one that is dated ahead, so it replaces that by name. Its version vector then said that it knew of the addition.
+- **Fix.** The vector leaves an overheard parent out, as a base's does. A device that had that release then cannot tell, just as it cannot when the clocks are right.
+- **The way back.** A release that has been replaced is never a parent again, so nothing would have put it into a later vector. The signer now compares the history with its own vector:
+
+| The vector lacks a release that is | What the signer does |
+|---|---|
+| Only overheard | It stays in doubt, so status fails and removals wait. `list resume` or `issuer revoke` ends that |
+| In the log by now | It signs an urgent file with every addition that the base lacks, as for a rival whose file cannot be read. That file's vector has the release |
+
+- **What is left.** The history is compacted. If the release has dropped out of it by the time its machine is back, we expect that the devices which had it cannot tell until `list resume`. That was not tried.
 
 | Fix that was not built | Why not |
 |---|---|
-| Leave an overheard parent out of the vector, as a base does | It is probably the right fix. But a later release must then put it in, or devices could never call an id clear again, and nothing yet signs one for that |
+| Count the release as known once it is accepted | Each urgent release accepts every side that was bypassed, so the id would be cleared one release later |
+| Have the urgent file ask for a base that is still to come | The next routine base would end that, whether or not it had the id |
 | Sign nothing until the file is read | A thief who withholds a payload could stop every revocation |
 | Date the release after the other | Devices would take it to be younger than it is |

@@ -260,7 +260,7 @@ impl Attempt<'_> {
 
     /// The files that the next urgent part starts from. It never fails for want of a base.
     fn urgent_editor(&self, needs_base: bool) -> Result<Editor> {
-        let any_base = !needs_base && self.standing.urgent_rivals().next().is_none();
+        let any_base = !needs_base && !self.standing.has_urgent_rivals();
         let mut editor = match self.list.editor(self.machine, &self.standing, any_base)? {
             Ok(editor) => editor,
             Err([base, None]) => self.stand_in(base, BTreeSet::new(), true),
@@ -316,17 +316,17 @@ impl Attempt<'_> {
     /// Adds what the other sides of the urgent part's conflict list. Devices trust a release that replaces them to have that.
     fn join_rivals(&self, editor: &mut Editor) -> Result<()> {
         let (class, mut theirs) = (self.standing.urgent.class, BTreeSet::new());
+        let mut has_unread = self.standing.has_late_rival();
         for (entry, release) in self.standing.urgent_rivals() {
             let shelf = Shelf::of_newest(&self.machine.stores, class, Some(entry));
-            let (file, own) = (build::bundle_of(release, &shelf), editor.files().clone());
+            let file = build::bundle_of(release, &shelf);
             shelf.check()?;
-            match file {
-                Some(file) => theirs.extend(ids_in(file, false)),
-                None => {
-                    *editor =
-                        self.stand_in(Some(own.base.clone()), ids_in(own.urgent.clone(), false), editor.is_complete())
-                }
-            }
+            has_unread |= file.is_none();
+            theirs.extend(file.into_iter().flat_map(|file| ids_in(file, false)));
+        }
+        if has_unread {
+            let own = editor.files().clone();
+            *editor = self.stand_in(Some(own.base), ids_in(own.urgent, false), editor.is_complete());
         }
         if !theirs.is_empty() {
             let own = ids_in(editor.files().urgent.clone(), false);
@@ -374,7 +374,7 @@ impl Attempt<'_> {
 
     /// Whether the urgent part's next file must still be compared with the log. A signer in doubt may miss a removal.
     fn leaves_check(&self) -> bool {
-        self.doubt.is_some() || self.standing.urgent.needs_check() || self.standing.urgent_rivals().next().is_some()
+        self.doubt.is_some() || self.standing.urgent.needs_check() || self.standing.has_urgent_rivals()
     }
 
     fn known(&self) -> Known {
@@ -394,7 +394,7 @@ impl Attempt<'_> {
         let part = if kind == Kind::Base { base } else { urgent };
         let may_clear = matches!(kind, Kind::UrgentChanges | Kind::Upkeep);
         let beside = may_clear.then(|| standing::coverage(ledger, base.class).cloned());
-        let replaces = standing::logged_heads(ledger, part.class);
+        let replaces = standing::made_from(ledger, part.class);
         // A device that has the other side's urgent release takes only an urgent one.
         let urgent = kind != Kind::Base && (kind != Kind::Upkeep || part.is_unsettled);
         let (is_upkeep, known) = (kind == Kind::Upkeep && !urgent, self.known());

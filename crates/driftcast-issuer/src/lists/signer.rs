@@ -90,6 +90,7 @@ impl List {
                 None => locked(&self.folders).mend(&self.book)?,
             }
             let mut standing = self.standing(&ledger);
+            standing.awaits_replaced &= purpose == Purpose::Changes;
             let part = if round == Round::Urgent { &mut standing.urgent } else { &mut standing.base };
             part.is_unsettled |= purpose != Purpose::Changes;
             let (tallies, doubt, work) = self.survey(&standing, round, machine.stores.is_cut_off, is_restore_harmless);

@@ -26,6 +26,24 @@ pub(crate) fn logged_heads(ledger: &Ledger, class: &ClassName) -> Vec<DecisionId
     ledger.state.history(class).heads_among(|source| source == Source::Log).into_iter().map(Mark::id).collect()
 }
 
+/// The urgent part's earlier releases from `source` whose ids its own release does not vouch for. It may have had to replace
+/// them unread, as when their signer's clock was fast. The devices that had one call no id clear.
+pub(crate) fn missed<'a>(ledger: &'a Ledger, class: &'a ClassName, source: Source) -> impl Iterator<Item = &'a Mark> {
+    let (own, trusts) = (ledger.own(class).filter(|_| class.list_of().is_some()), ledger.trusts(class));
+    let is_missed = move |mark: &Mark| own.is_some_and(|(_, own)| mark.rank.version < own.version && lacks(own, mark));
+    let marks = ledger.state.history(class).marks.iter().filter(move |(_, it)| **it == source);
+    marks.map(|(mark, _)| mark).filter(move |mark| is_missed(mark) && trusts(mark))
+}
+
+fn lacks(release: &Release, mark: &Mark) -> bool {
+    release.lineage.known_urgent.as_ref().is_some_and(|known| known.lacks(release.place().urgent(), mark.urgent()))
+}
+
+/// The decisions in the log whose ids the class's next file must have.
+pub(crate) fn made_from(ledger: &Ledger, class: &ClassName) -> Vec<DecisionId> {
+    logged_heads(ledger, class).into_iter().chain(missed(ledger, class, Source::Log).map(Mark::id)).collect()
+}
+
 /// What the file of the class's own release covers, in whatever era.
 pub(crate) fn coverage<'a>(ledger: &'a Ledger, class: &ClassName) -> Option<&'a Coverage> {
     ledger.state.lists.coverage(class, &ledger.own(class)?.1.sha256)
@@ -66,6 +84,7 @@ impl<'a> Part<'a> {
         let has_rivals = ledger.classes.get(class).is_some_and(|Verdict { outcome, .. }| {
             !outcome.obstacles.is_empty() || outcome.losers.iter().any(|loser| !awaited.contains(loser))
         });
+        let has_rivals = has_rivals || missed(ledger, class, Source::Log).next().is_some();
         let is_restored = may_be_vouched_for && ledger.state.restores.may_lack_release(class);
         Self {
             class,
@@ -94,6 +113,8 @@ pub(super) struct Standing<'a> {
     pub urgent: Part<'a>,
     pub known: Known,
     pub era: Era,
+    /// Whether the urgent part has replaced a release that it had only overheard, and that the log still lacks.
+    pub awaits_replaced: bool,
 }
 
 impl<'a> Standing<'a> {
@@ -102,7 +123,8 @@ impl<'a> Standing<'a> {
         let known = ledger.state.lists.known(list);
         let era = Era { revoked_in: ledger.state.revocations.last().copied().unwrap_or(0), resumes: known.resumes };
         let (base, urgent) = (Part::of(ledger, list, era, true), Part::of(ledger, urgent_part, era, is_base_sure));
-        Self { ledger, base, urgent, known, era }
+        let awaits_replaced = missed(ledger, urgent_part, Source::Stranger).next().is_some();
+        Self { ledger, base, urgent, known, era, awaits_replaced }
     }
 
     /// The urgent part's other releases in the log that nothing has replaced.
@@ -112,6 +134,16 @@ impl<'a> Standing<'a> {
         let is_rival = move |mark: &Mark| Some(mark.id()) != own && heads.contains(&mark.id()) && trusts(mark);
         let rivals = ledger.state.stocked(class).filter(move |entry| is_rival(&entry.mark));
         rivals.filter_map(move |entry| Some((entry, ledger.release(class, &entry.mark)?)))
+    }
+
+    /// Whether the log has got a release that the urgent part had already replaced unread.
+    pub fn has_late_rival(&self) -> bool {
+        let is_late = |mark: &Mark| self.urgent_rivals().all(|(_, rival)| lacks(rival, mark));
+        missed(self.ledger, self.urgent.class, Source::Log).any(is_late)
+    }
+
+    pub fn has_urgent_rivals(&self) -> bool {
+        self.urgent_rivals().next().is_some() || self.has_late_rival()
     }
 
     /// The releases that a restored issuer has heard of, and whose ids its log has yet to take in.
@@ -141,7 +173,7 @@ impl<'a> Standing<'a> {
             ((self.is_restored() && !is_restore_harmless) || heard.contains(&Source::Forgotten), Doubt::Restored),
             (is_cut_off, Doubt::CutOff),
             (book.lacks(&self.known.tallies), Doubt::Lost),
-            (!heard.is_empty(), Doubt::Overheard),
+            (!heard.is_empty() || self.awaits_replaced, Doubt::Overheard),
         ];
         doubts.into_iter().find_map(|(applies, doubt)| applies.then_some(doubt))
     }

@@ -3,24 +3,33 @@
 use driftcast_format::statement::{DecisionId, KnownUrgent};
 use driftcast_format::{ClassName, Version};
 
-use crate::history::Source;
+use crate::history::{Mark, Source};
+use crate::lists::standing;
 use crate::replica::ledger::{Ledger, is_delegated};
 use crate::replica::machine::Machine;
 
 /// All that the `parents` of a new decision were or knew of. The decision has `version`, and includes `urgent`.
 ///
-/// Every release of a list's base counts as a revocation, if its ids are in the log.
+/// Every release of a list's base counts as a revocation, if its ids are in the log. A list's urgent part answers for an
+/// `overheard` parent only once the log has that, since its file may lack that one's ids.
 pub(super) fn of_next(
     machine: &Machine,
     ledger: &Ledger,
     class: &ClassName,
     parents: &[DecisionId],
+    overheard: &[&Mark],
     (version, urgent): (Version, Version),
 ) -> Option<KnownUrgent> {
     let (history, root) = (ledger.state.history(class), ledger.trust.root());
     let (mut through, mut known, mut is_handed_on) = (Version::NONE, Vec::new(), false);
     let is_base = ledger.state.lists.of_part(class) == Some(class);
-    for parent in parents {
+    let mut parents = parents.to_vec();
+    if class.list_of().is_some() {
+        parents.retain(|parent| overheard.iter().all(|mark| mark.id() != *parent));
+        parents.extend(standing::logged_heads(ledger, class));
+        known.extend(standing::missed(ledger, class, Source::Log).map(Mark::urgent));
+    }
+    for parent in &parents {
         let marks = || history.marks.keys().filter(|mark| mark.id() == *parent);
         if is_base && marks().all(|mark| history.marks[mark] != Source::Log) {
             continue;

@@ -35,7 +35,7 @@ impl ListPart {
         if class.list_of().is_none() && status::is_apart(machine, ledger) {
             return Err(IssuerError::Apart);
         }
-        let is_current = standing::logged_heads(ledger, class) == self.replaces
+        let is_current = standing::made_from(ledger, class) == self.replaces
             && !(self.is_upkeep && standing::unlogged(ledger, class).next().is_some())
             && self
                 .beside

@@ -528,7 +528,7 @@ fn basis(
     lineage.replaces =
         overheard::parents_without(machine, ledger, class, &overheard, (version, urgent), now).or(lineage.replaces);
     let parents = lineage.replaces.as_deref().unwrap_or_default();
-    lineage.known_urgent = known_urgent::of_next(machine, ledger, class, parents, (version, urgent));
+    lineage.known_urgent = known_urgent::of_next(machine, ledger, class, parents, &overheard, (version, urgent));
     // Only the issuer overrules a revoked key by a routine release.
     let revoked_before = match is_urgent || is_list {
         _ if routine::is_delegates(&ledger.trust, key) => None,
