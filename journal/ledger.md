@@ -77,6 +77,11 @@ Since 0.2.0 it has gained witnesses for time, haste and the warning of a small b
 - A unit that has served its guests has only 15% at once for its own small changes, until it has received as much again.
 - A guest that keeps asking for new revocations can delay a gateway's routine data by a computed 18 hours.
 
+## A second reading
+
+A model that wrote none of this read the rule that bytes beyond the allowance do not count against the first rank's pace, and ran nothing new for it. It looked for a loop in which each copy makes room for the next.
+There is none: an unpaid byte takes as much room as it gives back, and the first rank's own bytes still use the room up. So only the copies themselves pass the budget, which the known issues say.
+
 ## What is left
 
 - [A guest's junk](bugs/guests-junk-leaves-a-debt.md) is still a debt. Dropping such a guest would pass the script, but it need only echo another cookie.

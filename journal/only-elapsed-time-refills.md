@@ -28,3 +28,20 @@ Only the carrier's meter knows the difference. The revocation is the main job, s
 
 A clock that leaps at a reboot is a like pair. One truck is off for three days, and the other for a minute while its clock gains three days. Neither has a time service, and both hear only dates from just after they were switched off,
 since a relay may be stale. The first is owed its revocation, and the second has no room for it. Driftcast believes the clock, for at most two days' refill at each boot.
+
+## A second reading
+
+A model that wrote none of this let a truck with 1 MB fetch a release of 3 MB, which cost 102 kB at once. It then started the truck again for 5 s after each of these, once each.
+
+| Before the start | Bytes carried |
+|---|---|
+| A clean stop, and a kill | 681 and 453 |
+| The link's options reordered, with a new `rate` | 452 |
+| The budget halved, and raised again | 453 each |
+| The file emptied | 453 |
+| The file and its copy both damaged | 845 |
+| The file restored from before the spending | 103,621 |
+
+The last is a refill. It gives no more than removing the file does, which is the documented way to refill, so it was left, and the manual now names it.
+Reading the rules for the clock's steps showed no way to earn the same time twice. A step that has no witness yet is not saved, so a second restart forfeits it.
+[The issuer's unit did not keep the copy](bugs/issuers-unit-dropped-a-budgets-copy.md).

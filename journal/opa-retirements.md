@@ -136,6 +136,18 @@ What remains is for the operator to say more, and taking the class out of OPA's 
 
 A second OPA keeps data under names that the device has forgotten, if the device lost its data while that OPA was down and the class's names then changed.
 
+## A third reading
+
+A model that wrote none of this read the device's side, and ran OPA against the real daemon.
+
+| Tried | Result |
+|---|---|
+| Four running OPAs at a retirement | [One kept the retired data in silence](bugs/fourth-opa-kept-retired-data.md). It is fixed |
+| Four empty OPAs that start together | [One loses data of its own](bugs/opas-that-start-together-look-like-one.md). It is open |
+| An OPA that verifies signatures, and restarts | [It loses its own data if the class had no roots](bugs/signed-empty-bundle-wipes-a-restarted-opa.md). It is open |
+| The same three with only three OPAs, or with roots | Nothing was lost or left |
+| By reading only: a bundle with rules and no data, odd paths in a bundle, a damaged record, a revived class, and the probe beside another class without roots | Nothing was found |
+
 ## Cost
 
 - A class cannot gain or lose roots. That takes a new class, and a restart of OPA.

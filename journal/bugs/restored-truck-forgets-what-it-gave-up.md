@@ -11,3 +11,5 @@ Scripts: `restored_truck_clears_a_given_up_addition` and `killed_activation_forg
 - **The first fix came too late.** It wrote the note after the activation. A tester killed an import at each of its 19 renames and then removed the data, and nine of those kills left the id clear.
   The note now names what a target would give up, and goes to the disk before the activation. If that never happens, the next start finds the noted release still active, and drops the note.
 - **What is left.** A floor's disk that refuses the note does not hold up the activation, so a loss of the data before the next start forgets it.
+- **A second reading** looked for a false doubt from the early note. It killed the import at each rename, with and without a loss of the data, and then imported the older parcels and a merged one.
+  In all 40 runs the id was never clear, and the merged release ended every doubt.

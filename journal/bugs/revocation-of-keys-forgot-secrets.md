@@ -10,3 +10,5 @@ Scripts: `revocation_on_a_clean_machine_forgets_an_eviction`, `revocation_on_a_c
 - **What lost.** Counting such keys for good would let a thief hold up secret revocations by signing more of them. Taking his secret release at its word would make a public class secret for ever.
 - **Cost.** If a thief has signed the keys' class, a plain `revoke` needs `issuer evict --all` after it.
 - **What is left.** `revoke --overrule` takes the operator's word that the log lacks nothing, and that includes evictions.
+- **A second reading** let a thief sign the keys' class, and secret releases of a public, a retired and a new class. After `revoke`, the public class took a revocation at once.
+  The retired and new ones took one with `--secret=false`, and a secret class and a secret list after `evict --all`. Each refusal named the command that worked.

@@ -8,3 +8,4 @@ Script: `theft_makes_a_list_be_signed_without_end`.
 - **Cause.** A list is signed again while its conflict has a loser. A base answers only for the losers that the log has, so the thief's stayed, and called for the next base. An honest machine without the bucket could start the same loop.
 - **Fix.** One function now says which losers a base cannot answer for, and both the signer and the release go by it. Those no longer call for a base. A loser whose key has been revoked is answered for,
   as a suspected thief's release is when no clock was fast. So `issuer revoke` ends the alarm, and [`list resume`](theft-leaves-a-lists-alarm.md) is no longer needed.
+- **A second reading** looked for a change that the fix leaves unsigned. An urgent, a routine and a bulk addition each reached the gateway, both before and after `issuer revoke`, and the thief's id was then clear.

@@ -7,3 +7,4 @@ Script: `waiting_revocation_voids_a_new_lists_log`.
 - **Cause.** The revoking machine copied the logs of the lists that it had last seen. Without a daemon, that was days before.
 - **Fix.** It asks the bucket for the lists, both before its commit and after it.
 - **Cost.** Two more readings of the catalog for each revocation.
+- **A second reading** found that those hold up no revocation. It took 1.8 s with a bucket that refused listings, and 0.1 s with `--without-bucket` beside one that hung.

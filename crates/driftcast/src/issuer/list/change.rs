@@ -79,7 +79,11 @@ impl InitArgs {
         let (list, _) = issuer.create_list(&self.class, &user(), ids, &now)?;
         let left = list.ids().len().saturating_sub(given);
         if left > 0 {
-            eprintln!("warning: the list also has {} from another `list init`, which did not finish", counted(left));
+            eprintln!(
+                "warning: the list also has {} from the fleet's releases, or from another `list init` that did not finish. \
+                 After a theft they may be the thief's, so read `driftcast list log`",
+                counted(left)
+            );
         }
         print_done("the list is made", &format!("made the list {}, with {}", self.class, counted(given + left)))
     }

@@ -94,3 +94,12 @@ fn systemd_lets_the_daemon_go_on_when_a_check_or_hook_runs_out_of_memory() {
     let settings = String::from_utf8_lossy(&output.stdout);
     assert!(settings.contains("OOMPolicy: continue"), "{settings}");
 }
+
+#[test]
+fn both_units_keep_the_copy_of_a_budgets_spending_over_a_restart() {
+    for name in ["driftcast", "driftcast-issuer"] {
+        let path = format!("{}/../../packaging/{name}.service", env!("CARGO_MANIFEST_DIR"));
+        let unit = std::fs::read_to_string(path).unwrap();
+        assert!(unit.lines().any(|line| line == "RuntimeDirectoryPreserve=yes"), "{name}");
+    }
+}

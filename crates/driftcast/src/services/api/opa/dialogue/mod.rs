@@ -166,8 +166,9 @@ impl Dialogue {
         let claiming_all = (has_rootless || self.record.never_had_roots()).then(|| self.claim(request));
         // An OPA that has just started shows no bundle, whether it has loaded the old one from its disk or has data of its own.
         let probe = (claiming_all.is_some() && request.holds.is_none()).then_some(Empty::Probe);
-        let mut all: Vec<_> =
-            [Empty::signed(removed), probe, claiming_all, Some(Empty::Plain)].into_iter().flatten().collect();
+        // One that shows a bundle without roots can always take the claim, so what looks like its refusals is other OPAs.
+        let plain = (!has_rootless).then_some(Empty::Plain);
+        let mut all: Vec<_> = [Empty::signed(removed), probe, claiming_all, plain].into_iter().flatten().collect();
         let empty = all.swap_remove((self.empty_offers / TRIES) as usize % all.len());
         self.empty_offers = self.empty_offers.wrapping_add(1);
         self.offer = Some(Offer { tag: empty.tag(), has_roots: None });

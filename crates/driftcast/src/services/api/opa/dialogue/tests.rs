@@ -134,6 +134,13 @@ fn every_other_opa_gets_the_claim_on_all_data_of_a_class_that_never_had_roots_un
 }
 
 #[test]
+fn any_number_of_opas_that_show_a_bundle_without_roots_at_once_get_the_claim_on_all_data() {
+    let mut story = Story::with_loaded(false);
+    story.activate(None, false);
+    (0..4 * TRIES).for_each(|_| assert_eq!(story.ask("one"), "cleared"));
+}
+
+#[test]
 fn only_the_classs_own_names_are_claimed_once_an_opa_has_unloaded_it_and_all_of_them_are_known() {
     let names = |name: &str| Some([name.to_owned()].into());
     for (second, later) in [(names("b"), Empty::Claiming(vec!["a".into(), "b".into()])), (None, Empty::ClaimingAll)] {
