@@ -29,6 +29,9 @@ All but the last are in lists.
 | [An addition that a fast machine signs in an outage can be cleared](bugs/fast-machines-outage-addition-is-cleared.md) | Fixed. It was found by reading |
 | [A failed change keeps the alarm on](bugs/failed-change-keeps-the-alarm-on.md) | Open |
 | While keys are revoked, a machine's answer can lack the other's last changes | Open. It passes over the objects of the old key until those are uploaded again. The record met that twice, and no script shows it |
+| A restored machine or bucket took a release from an outage for a forgotten one, and added ids again whose removal had been acknowledged | Open, and met twice. Skipping the ids that the log has removed could lose a forgotten addition, which is worse |
+| `issuer status` suspected a theft for over two minutes, after a machine had signed alone and then lost its spare | Open. It was met once, and not traced |
+| Devices stayed `disputed` for over two minutes, while `issuer status` passed | Met twice, each time after outages and a clock that was 5 s slow. Both runs were before the fix for a fast machine's addition, which may have the same cause |
 | `fleet report` counted three urgent repeats from `issuer revoke`, and not from their originals | Open. A routine release had followed them. The record met that once, and it was not traced |
 
 ## False complaints

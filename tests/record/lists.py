@@ -290,6 +290,14 @@ def exports():
     return ''.join(m.cli('list', 'export', m.data, 'cards')[1] for m in READERS if m not in evicted)
 
 
+def resume(m, ids):
+    """With secrets, a restored issuer refuses until its daemon has had a neighbour."""
+    end = now() + 120
+    while 'has had a neighbour' in (result := m.cli('list', 'resume', m.data, 'cards', '-', '--overrule', text=ids))[2] and now() < end:
+        time.sleep(1)
+    assert result[0] == 0, result
+
+
 def join(m, other):
     root = json.load(open(f'{other.data}/trust.json'))['roots'][-1]
     keys = [f'--key={key}' for key in glob.glob(f'{other.data}/keys/*.key') if 'root-' not in key and key[:-4].rpartition('-')[2] in root]
@@ -360,7 +368,7 @@ def suffer(kind, m, r):
         if m.door:
             dismiss_the_gone(m)
         elif m.kind == 'issuer' and kind == 'floor':  # it cannot tell that its directory is whole, and its status asks for this
-            linger(5), m.must('list', 'resume', m.data, 'cards', '--overrule')
+            linger(5), resume(m, '')
     elif kind == 'backup':  # the only machine forgets some seconds, and may not hear the fleet at first
         with m.off():
             [copy(m.data + folder, f'{m.name}.backup{folder}') for folder in ('', '.floor')]
@@ -371,7 +379,7 @@ def suffer(kind, m, r):
             [copy(f'{m.name}.backup{folder}', m.data + folder) for folder in ('', '.floor')]
             sh(f'nft add element inet f off {{ {m.port} }}')
         linger(r.choice([0, 5])), sh(f'nft delete element inet f off {{ {m.port} }}'), linger(8)
-        m.must('list', 'resume', m.data, 'cards', '-', '--overrule', text=saved + exports())
+        resume(m, saved + exports())
     elif kind == 'damage':
         with contextlib.suppress(OSError, IndexError), open(r.choice(glob.glob(f'{m.data}/active/*')), 'r+b') as file:
             at = r.randrange(len(body := file.read()))
