@@ -422,6 +422,12 @@ impl Issuer {
         self.0.note(|state| hearing::learn_from_fleet(&self.0, state, trust, releases, heartbeat))
     }
 
+    /// As [`Self::adopt`], but only for those of the verified `releases` that are later than a schedule in force in their class.
+    pub fn adopt_ends_of_schedules(&self, trust: &Trust, releases: &[Release]) -> Result<()> {
+        let ends = schedule::ends_among(&self.0.read()?, releases);
+        if ends.is_empty() { Ok(()) } else { self.adopt(trust, &ends, None) }
+    }
+
     /// Signs that the versions known to be the newest were so at `now`, which must be read before the call.
     ///
     /// The store is read afresh, so this fails while a shared store is out, or another [standby](Self::enlist) is silent. It also fails if the issuer was restored

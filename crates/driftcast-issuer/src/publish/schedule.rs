@@ -44,6 +44,15 @@ pub(crate) fn sign_due(machine: &Machine, now: Timestamp) -> Result<Due> {
     Ok(due)
 }
 
+/// Those of `releases` that are later than a schedule which the ledger still has in force.
+pub(crate) fn ends_among(ledger: &Ledger, releases: &[Release]) -> Vec<Release> {
+    let is_end = |release: &&Release| {
+        schedules(ledger).any(|(class, _)| *class == release.class)
+            && ledger.in_force(&release.class).is_some_and(|scheduled| scheduled.version < release.version)
+    };
+    releases.iter().filter(is_end).cloned().collect()
+}
+
 fn schedules(ledger: &Ledger) -> impl Iterator<Item = (&ClassName, &RolloutTerms)> {
     let rollouts = ledger.classes.keys().filter_map(|class| Some((class, ledger.in_force(class)?.rollout_terms()?)));
     rollouts.filter(|(_, terms)| terms.audience.is_everyone())

@@ -108,10 +108,11 @@ impl RunArgs {
             }
             heartbeat
         })?;
-        super::schedule::keep(feed.clone(), daemon.handle())?;
         lists.start(feed.clone(), daemon.handle())?;
-        listen(feed, daemon.handle())?;
-        mirrors.start(&daemon.handle())?;
+        listen(feed.clone(), daemon.handle())?;
+        let readings = mirrors.start(&daemon.handle())?;
+        // A bucket outlives a snapshot as a mirror does, and other machines' releases may reach a mirror before it.
+        super::schedule::keep(feed, daemon.handle(), if is_shared { Vec::new() } else { readings })?;
         info!("{} is ready", self.place.issuer.display());
         daemon.run(|running| {
             let new: Self = rereader.read()?;

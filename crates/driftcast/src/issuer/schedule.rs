@@ -2,22 +2,26 @@
 
 use std::sync::Arc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use driftcast_core::node::Node;
+use driftcast_core::statement::Release;
 use driftcast_core::{Now, Timestamp};
 use driftcast_issuer::{Due, Feed, Issuer, Publication};
 use tracing::{info, warn};
 
 use super::now;
 use crate::daemon::{Clock, Handle};
+use crate::mirror::Reading;
 
 /// The wall clock may step, so no wait for a date is longer. A look asks only the relay, and costs a bucket nothing.
 const LOOK_PERIOD: Duration = Duration::from_secs(1);
 /// How long a release that was not signed waits for its next try, and how long a daemon listens before its first.
-/// A restored snapshot may look intact, and then only a neighbour can tell of a cancellation.
+/// A restored snapshot may look intact, and then only a neighbour or a mirror can tell of a cancellation.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// How long after the start a mirror that cannot be read holds up a date.
+const MIRROR_PATIENCE: Duration = Duration::from_secs(60);
 /// A smaller lead of the wall clock is not worth a warning.
 const LEAP_MS: i64 = 5_000;
 
@@ -44,8 +48,32 @@ pub(super) fn sign_due(issuer: &Issuer) {
     withheld.iter().for_each(|(_, error)| eprintln!("warning: {error}"));
 }
 
+/// What the issuer's own mirrors show of its schedules. See `journal/restored-snapshots.md`.
+struct Witnesses {
+    mirrors: Vec<Reading>,
+    started_at: Instant,
+    /// The releases that the issuer was last told of.
+    told: Vec<Vec<Release>>,
+}
+
+impl Witnesses {
+    /// Tells the issuer of their releases, if those have changed or a date `is_due`. No date may be kept after a failure.
+    fn hear(&mut self, issuer: &Issuer, is_due: bool) -> Result<()> {
+        // Asked first, so that a reading which ends just now is not passed over.
+        let are_read = self.mirrors.iter().all(Reading::is_whole);
+        let (trusts, releases): (Vec<_>, Vec<_>) = self.mirrors.iter().filter_map(Reading::newest).unzip();
+        if is_due || releases != self.told {
+            self.told = releases;
+            trusts.iter().zip(&self.told).try_for_each(|(trust, it)| issuer.adopt_ends_of_schedules(trust, it))?;
+        }
+        ensure!(are_read || self.started_at.elapsed() >= MIRROR_PATIENCE, "a mirror has not been read yet");
+        Ok(())
+    }
+}
+
 /// Starts a thread that ends with the relay.
-pub(super) fn keep(feed: Arc<Feed>, relay: Handle) -> Result<()> {
+pub(super) fn keep(feed: Arc<Feed>, relay: Handle, mirrors: Vec<Reading>) -> Result<()> {
+    let mut witnesses = Witnesses { mirrors, started_at: Instant::now(), told: Vec::new() };
     thread::Builder::new().name("schedule".into()).spawn(move || {
         let (mut told, mut clock, mut steady, mut was_held) =
             (Vec::new(), Clock::default(), SteadyTime::default(), false);
@@ -62,11 +90,14 @@ pub(super) fn keep(feed: Arc<Feed>, relay: Handle) -> Result<()> {
             }
             was_held = is_held;
             let is_due = !feed.is_listening() && dates.iter().any(|date| *date <= time);
+            let heard = if dates.is_empty() { Ok(()) } else { witnesses.hear(feed.issuer(), is_due) };
             if is_due {
                 // The other threads report a store that cannot be read.
-                let Due { published, withheld, .. } = feed.issuer().sign_due(time).unwrap_or_default();
+                let due = heard.is_ok().then(|| feed.issuer().sign_due(time).ok()).flatten();
+                let Due { published, withheld, .. } = due.unwrap_or_default();
                 published.iter().for_each(|publication| info!("{}", describe(publication)));
-                let troubles = Vec::from_iter(withheld.iter().map(|(_, error)| error.to_string()));
+                let mut troubles = Vec::from_iter(withheld.iter().map(|(_, error)| error.to_string()));
+                troubles.extend(heard.err().map(|error| error.to_string()));
                 troubles
                     .iter()
                     .filter(|it| !told.contains(*it))

@@ -9,6 +9,7 @@ mod files;
 mod gaps;
 mod inspector;
 mod leftovers;
+mod readings;
 mod reserve;
 mod scrub;
 mod server;
@@ -28,6 +29,7 @@ use clap::Args;
 use driftcast_core::statement::FleetId;
 
 use self::directory::Directory;
+pub use self::readings::Reading;
 use self::site::{Occupied, Site};
 use crate::daemon::{Handle, Setup};
 
@@ -108,12 +110,12 @@ fn open_site(place: &str, own: Vec<PathBuf>, issuers: Option<&str>, fleet: Fleet
 }
 
 impl Mirrors {
-    /// Their threads end when the daemon stops.
-    pub fn start(mut self, handle: &Handle) -> Result<()> {
+    /// Their threads end when the daemon stops. Returns what each of them reads.
+    pub fn start(mut self, handle: &Handle) -> Result<Vec<Reading>> {
         if let Some(listener) = self.listener {
             let name = format!("{NAME_START}at {}", listener.local_addr()?);
             self.sites.push((name, Arc::new(server::start(listener, self.memory_bytes)?)));
         }
-        self.sites.into_iter().try_for_each(|(name, site)| writer::start(name, site, handle.clone()))
+        self.sites.into_iter().map(|(name, site)| writer::start(name, site, handle.clone())).collect()
     }
 }

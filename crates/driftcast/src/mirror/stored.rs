@@ -65,6 +65,11 @@ impl Stored {
         Ok(stored)
     }
 
+    /// Whether no request for a statement has failed. Ask before [`Self::keep_lost`].
+    pub fn is_whole(&self) -> bool {
+        self.unread.is_empty()
+    }
+
     /// Takes all the statements that the mirror has, since its head is missing, or has a lost entry whose damage may be in the
     /// entry alone. Each was named by some head. If there `is_head`, that guards its own entries, and nothing here may fail.
     pub fn salvage(

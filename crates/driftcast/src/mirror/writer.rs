@@ -23,6 +23,7 @@ use super::files::Files;
 use super::gaps::Gaps;
 use super::inspector::Inspector;
 use super::leftovers::Leftovers;
+use super::readings::Reading;
 use super::reserve;
 use super::scrub::{Content, Contents};
 use super::site::{self, Block, Listing, Site, path_of};
@@ -63,6 +64,7 @@ struct Writer {
 #[derive(Default)]
 struct Seen {
     files: Files,
+    reading: Reading,
     /// The head, as it was last read or written.
     head: Option<Head>,
     /// Those of its entries that had no statement.
@@ -85,13 +87,14 @@ struct Seen {
     trouble: Option<String>,
 }
 
-pub fn start(name: String, site: Arc<dyn Site>, handle: Handle) -> Result<()> {
+pub fn start(name: String, site: Arc<dyn Site>, handle: Handle) -> Result<Reading> {
     let uploads = Uploads::new(site.clone());
     let writer = Writer { site, handle, uploads, inspector: None, started_at: Instant::now(), seen: Seen::default() };
+    let reading = writer.seen.reading.clone();
     // Its first step may be the one that stalls.
     writer.handle.tell_of_mirror(TransportReport { name: name.clone(), up: true, ..TransportReport::default() });
     std::thread::Builder::new().name("mirror".into()).spawn(move || writer.run(&name))?;
-    Ok(())
+    Ok(reading)
 }
 
 fn offer(node: &mut Node, now: Now) -> Offer {
@@ -168,6 +171,7 @@ impl Writer {
     /// Returns how soon to go on, and what the mirror is short of.
     fn update(&mut self, offer: &Offer) -> Result<(Duration, Option<String>)> {
         let (old, mut stored) = self.read(offer)?;
+        self.seen.reading.add(&stored);
         // If they cannot be read they are written again, and every other writer then adds its own.
         let old_heartbeats = self.site.get(HEARTBEATS, MAX_FILE_BYTES).ok().flatten();
         let old_heartbeats = old_heartbeats.and_then(|bytes| Heartbeats::from_bytes(&bytes).ok());
