@@ -227,6 +227,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [What an overloaded host does to a run](overloaded-hosts.md)
 - [Two oddities at scale](two-oddities-at-scale.md)
 - [Figures of the real programs](figures-of-the-real-programs.md)
+- [The simulator's figures for 0.3.0](figures-of-the-simulator.md)
 - [The figures of format 1](figures-of-format-1.md)
 - [The whole fleet's day with the first relay](whole-day-format-1.md)
 - [What the fixes cost in speed](cost-of-the-fixes.md)

@@ -16,6 +16,9 @@ So the script passes only if the root itself names `S`. **That is possible, so t
 cannot check a name. A list that the *new release key* signs inside the root would avoid those two, since it grants nothing that this key could not sign anyway. It was not built. It changes which releases are valid for every
 device, the issuer and both checkers, and it costs 64 bytes and 16 more for each class, in a statement that beams repeat for ever. The delay that it would end lasts until anyone brings one statement of 230 bytes.
 
+It was weighed again for 0.3.0, and left. Devices of 0.2.0 and the small receiver would go on refusing `S`, so it would also need the oldest program raised, and a fault in it gives a wrong answer where today's gives a delay.
+Making the issuer send its releases before the root might pass the script, whose passer-by leaves early. It would mend nothing, since a hostile relay can still bring the root alone.
+
 ## A step that was evicted
 
 A step is the issuer's signed patch. Making it again needs the old bundle, which is gone. It is evicted only when the storage cap cannot hold it beside urgent work, and memory does not outlast a restart.

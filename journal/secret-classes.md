@@ -58,7 +58,7 @@ A machine without the bucket does sign urgent releases, with a warning. It has n
 | The same, which is `sat-secret` | 15.8 s | 524 s | 300 evictions, and one more just before each revocation |
 
 The last row is slow because that beam is full: minimum shares for newcomers take nearly all of it. So 11 kB of new keys get their own minimum share of 13%, which is made for ten minutes, and no more.
-The simulator does not charge for the time of decryption.
+The simulator does not charge for the time of decryption. [Eight fresh seeds](figures-of-the-simulator.md#secret-classes) later gave 5% more than in clear for the first row, and 26% for the second.
 
 ## What the reviews on paper changed
 
