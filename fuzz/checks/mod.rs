@@ -24,6 +24,7 @@ mod scene;
 pub mod support;
 mod trails;
 mod wrappers;
+mod write_api;
 
 pub use approvals::approvals;
 use arbitrary::{Arbitrary, Unstructured};
@@ -44,6 +45,7 @@ pub use receiver::receiver;
 pub use rollouts::rollouts;
 pub use trails::trails;
 pub use wrappers::wrappers;
+pub use write_api::write_api;
 
 #[derive(Arbitrary, Debug)]
 enum Edit {

@@ -77,5 +77,8 @@ mod services;
 mod words;
 
 pub use device::embedded;
+#[cfg(feature = "issuer")]
+#[doc(hidden)]
+pub use issuer::list::api::requests as write_requests;
 #[doc(hidden)]
 pub use services::keeper::keep_if_asked;

@@ -136,3 +136,8 @@ fn a_gateway_keeps_and_serves_only_addresses_that_have_echoed_a_cookie() {
 fn no_source_panics_a_fleet_report_or_puts_markup_in_its_page() {
     holds("coverage", checks::coverage);
 }
+
+#[test]
+fn a_request_to_the_write_api_names_the_id_that_was_meant_or_is_refused() {
+    holds("write_api", checks::write_api);
+}

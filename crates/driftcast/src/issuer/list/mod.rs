@@ -1,6 +1,6 @@
 //! The `driftcast list` commands, and the part that lists have in `issuer run`.
 
-mod api;
+pub(crate) mod api;
 mod change;
 mod errand;
 mod ids;

@@ -1,5 +1,6 @@
 //! The write API's listener: connections, TLS, and the files that say who may use it. `docs/openapi.json` describes it.
 
+pub mod requests;
 mod routes;
 
 use std::convert::Infallible;

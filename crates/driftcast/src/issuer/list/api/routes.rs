@@ -12,9 +12,9 @@ use hyper::header::{ALLOW, AUTHORIZATION, CACHE_CONTROL, CONTENT_TYPE, ETAG, IF_
 use hyper::header::{HeaderName, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::{Method, Request, Response, StatusCode};
-use serde::de::IntoDeserializer;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
+use super::requests::{Outcome, Refusal, bad, changes, pace, target};
 use crate::issuer::list::keeper::{Keeper, Recorded};
 use crate::issuer::list::service::Keepers;
 use crate::issuer::list::tokens::{Grant, Tokens};
@@ -57,21 +57,6 @@ impl Receipt {
             version: None,
         }
     }
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Many {
-    add: Option<Vec<Id>>,
-    remove: Option<Vec<Id>>,
-}
-
-struct Refusal(StatusCode, String);
-
-type Outcome<T> = Result<T, Refusal>;
-
-fn bad(cause: impl ToString) -> Refusal {
-    Refusal(StatusCode::BAD_REQUEST, cause.to_string())
 }
 
 impl From<anyhow::Error> for Refusal {
@@ -162,52 +147,13 @@ async fn route(head: &Parts, body: Incoming, grant: &Grant, keepers: &Arc<Keeper
     Ok(json(status, &receipt, Some(&receipt.state)))
 }
 
-/// The list that a path names, and the id.
-fn target(path: &str) -> Outcome<(ClassName, Option<Id>)> {
-    let unknown = || Refusal(StatusCode::NOT_FOUND, "the paths are /lists/CLASS and /lists/CLASS/ID".into());
-    let rest = path.strip_prefix("/lists/").ok_or_else(unknown)?;
-    let (name, id) = rest.split_once('/').map_or((rest, None), |(name, id)| (name, Some(id)));
-    // Otherwise a stray slash at the end would list another id than was meant.
-    if id.is_some_and(|id| id.contains('/')) {
-        return Err(bad("write a slash in an id as %2F"));
-    }
-    let decode = |id| percent_encoding::percent_decode_str(id).decode_utf8().map_err(|_| bad("an id must be UTF-8"));
-    Ok((name.parse().map_err(bad)?, id.map(|id| decode(id)?.parse().map_err(bad)).transpose()?))
-}
-
-fn pace(query: Option<&str>) -> Outcome<Option<Pace>> {
-    let mut pairs = form_urlencoded::parse(query.unwrap_or_default().as_bytes());
-    let unknown = || bad("the only parameter is pace=urgent, pace=routine or pace=bulk; write a ? in an id as %3F");
-    match (pairs.next(), pairs.next()) {
-        (None, _) => Ok(None),
-        (Some((key, value)), None) if key == "pace" => {
-            Pace::deserialize(value.into_deserializer()).map(Some).map_err(|_: serde::de::value::Error| unknown())
-        }
-        _ => Err(unknown()),
-    }
-}
-
-/// The ids of a POST, and whether they are to be removed.
 async fn many(body: Incoming) -> Outcome<(Vec<Id>, bool)> {
     let read = tokio::time::timeout(BODY_LIMIT, Limited::new(body, MAX_BODY_BYTES).collect()).await;
     let too_large = || Refusal(StatusCode::PAYLOAD_TOO_LARGE, format!("a body has at most {MAX_BODY_BYTES} bytes"));
     let bytes = read.map_err(|_| bad("the body has not arrived in time"))?;
     let bytes =
         bytes.map_err(|error| if error.is::<LengthLimitError>() { too_large() } else { bad(error) })?.to_bytes();
-    let parse = move || Ok(serde_json::from_str(&encoding_rs::UTF_8.decode(&bytes).0).map_err(|it| it.to_string()));
-    let form = r#"the body must be {"add": ["ID", ...]} or {"remove": ["ID", ...]}"#;
-    let (mut ids, is_removal): (Vec<Id>, _) = match blocking(parse).await? {
-        Ok(Many { add: Some(ids), remove: None }) => (ids, false),
-        Ok(Many { add: None, remove: Some(ids) }) => (ids, true),
-        Ok(_) => return Err(bad(form)),
-        Err(cause) => return Err(bad(format!("{form}: {cause}"))),
-    };
-    if ids.iter().any(|id| id.as_str().contains(char::REPLACEMENT_CHARACTER)) {
-        return Err(bad("an id must be UTF-8"));
-    }
-    ids.sort_unstable();
-    ids.dedup();
-    Ok((ids, is_removal))
+    blocking(move || Ok(changes(&bytes))).await?
 }
 
 /// `If-Match: *` names no state, so a removal that came late could undo any addition.
