@@ -179,6 +179,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 - [A liar that the holder cannot hear](hidden-liar.md)
 - [Hidden senders, and bulk across a wide yard](hidden-senders.md)
 - [Searching for the worst liar](worst-liar.md)
+- [Fuzzing the parsers](fuzzing.md)
 - [A revocation at a yard's edge](yard-edge.md)
 - [Sending 8 MB to 1,000 trucks](bulk.md)
 - [Bulk at a busy gate](busy-gates.md)
