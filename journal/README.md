@@ -214,6 +214,7 @@ Each entry is one design decision: the problem, the options with their numbers, 
 
 ## Measurements at scale
 
+- [Measuring release 0.3.0](measuring-release-0-3.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Measuring a gateway with a million trucks](measuring-a-million.md)
 - [A million real nodes behind four gateways](a-million-real-nodes.md)

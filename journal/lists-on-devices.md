@@ -110,7 +110,7 @@ It first took 7.5 ms of processor time, against a target of 3. I had blamed the 
 | A stream's Merkle cap is not written | 4 kB of 29, and one file of six |
 | An activation reads the table of mounts only if the floor is missing | About 30 system calls. With the row above, 7.9 ms became 7.6 on a busy host, which is within its noise |
 
-Together they gave 3.7 ms and 25 kB on a quiet host. That was another host than the first, though SQLite's figures on the two agree within 6%.
+Together they gave 3.7 ms and 25 kB on a quiet host. That time [later proved to be imprecise](measuring-release-0-3.md#lists-on-a-device), and is 4.9 ms. That was another host than the first, though SQLite's figures on the two agree within 6%.
 The first run was not profiled, so I cannot say how much of that fall is the sentry's.
 
 For the limit, a script did only the file operations, one second apart. These are the milliseconds on the busy host, where the daemon took 7.6.
