@@ -25,7 +25,10 @@ pub(super) fn of_next(
     let is_base = ledger.state.lists.of_part(class) == Some(class);
     let mut parents = parents.to_vec();
     if class.list_of().is_some() {
-        parents.retain(|parent| overheard.iter().all(|mark| mark.id() != *parent));
+        // A stranger's release may be a parent without being among those, after a rotation or once its heir has been dropped.
+        let strangers = history.marks.iter().filter(|(_, source)| **source == Source::Stranger).map(|(mark, _)| mark);
+        let unread = Vec::from_iter(strangers.chain(overheard.iter().copied()).map(Mark::id));
+        parents.retain(|parent| !unread.contains(parent));
         parents.extend(standing::logged_heads(ledger, class));
         known.extend(standing::missed(ledger, class, Source::Log).map(Mark::urgent));
     }
