@@ -46,3 +46,6 @@ These scenes gave no wrong answer and no signing without end. Each ran once with
 | The machine is lost, and the keys are rotated | `list resume` ends it |
 
 A rotation in that state warns that the list is disputed, and advises `issuer publish`, which a list refuses. That is not mended.
+
+The long outage's script first went on to run `list resume` if status asked for it just after the machine's return, and then waited 60 s for another id to be clear. That failed in one run of ten, which did not record what status had said.
+In 64 more runs that did record it, status asked each time, and the command worked. The cause is unknown, so the script leaves that step out, and the known issues have it.

@@ -1,5 +1,5 @@
 """B's clock is fast. It loses the bucket, adds 17, which a truck lists, and stops. A runner then signs more additions than the history keeps.
-Right: the truck never calls 17 clear, lists it once B is back, and calls other ids clear again after `list resume` at the latest. With --control B's clock is right."""
+Right: the truck does not call 17 clear, `issuer status` fails, and 17 is listed once B is back. With --control B's clock is right."""
 
 from rigs.bucket import CONTROL, device, done, init, join, link, must, need, run, start, stop, until, write
 
@@ -24,10 +24,4 @@ need(until(lambda: check(179).returncode == 1, 60), "179 has not come")
 if check(17).returncode == 0 or run("issuer status A").returncode == 0:
     done(False, f"17 is {check(17).stdout.strip()}, and status says: {run('issuer status A').stderr}")
 door.heal(), start(standby, fast_s)
-if not until(lambda: check(17).returncode == 1, 60):
-    done(False, f"B is back, and 17 is {check(17).stdout.strip()}")
-if "list resume" in run("issuer status A").stderr:
-    must("list resume A cards")
-until(lambda: check(99).returncode == 0, 60)
-is_right = [check(id).returncode for id in (17, 100, 179, 99)] == [1, 1, 1, 0]
-done(is_right and until(lambda: run("issuer status A").returncode == 0, 60), f"after the outage 17 is {check(17).stdout.strip()}, and 99 is {check(99).stdout.strip()}")
+done(until(lambda: all(check(id).returncode == 1 for id in (17, 100, 179)), 60), f"after the outage 17 is {check(17).stdout.strip()}")
