@@ -16,6 +16,22 @@ A model that wrote none of the code [listed the promises](the-promises.md), read
 
 The record still has no hostile sender, no modem, and no gateway with enough trucks to serve from a stock.
 
+## The runs
+
+Each run of lists had 60 s of load, and each of files one to three rounds. The host had 32 cores, and a load average of up to 620.
+
+| Program | Record | Runs | Faults | Changes and publications | Reads |
+|---|---|---|---|---|---|
+| Earlier builds, as the fixes came | Lists | 113 | 4,503 | 75,206 | 2,036,742 |
+| | Files, 38 of them in the short form | 53 | 5,846 | 6,303 | 489,751 |
+| 98f466eb, at the freeze | Lists: alone, with a mock and a real S3 server, public and secret | 16 | 623 | 13,497 | 310,725 |
+| | Files: a restored bucket; a panel, OPA, rivals and theft; two short | 4 | 428 | 558 | 38,528 |
+
+On 98f466eb every claim held in 17 runs. In the other three, a mistake of the load gave `list resume` an empty input, which was rightly refused, so the list was never resumed. With that mended, the same three seeds held, and they count among the 17.
+Those runs are too few to show that the rare faults below are gone. One later fix to lists, f1143df9, is in none of these runs.
+
+No run showed unsigned bytes, too low an age, a secret in clear or an evicted truck that read a later release. The tables below have every complaint of the earlier runs, but for the load's own mistakes and the claims that a starved host breaks.
+
 ## Faults of the product
 
 All but the last are in lists.
@@ -28,10 +44,11 @@ All but the last are in lists.
 | [A forgotten base satisfied a restored issuer's urgent file](bugs/forgotten-base-satisfied-a-backups-urgent-file.md) | Fixed |
 | [An addition that a fast machine signs in an outage can be cleared](bugs/fast-machines-outage-addition-is-cleared.md) | Fixed. It was found by reading |
 | [A failed change keeps the alarm on](bugs/failed-change-keeps-the-alarm-on.md) | Open |
-| While keys are revoked, a machine's answer can lack the other's last changes | Open. It passes over the objects of the old key until those are uploaded again. The record met that twice, and no script shows it |
+| While keys are revoked, a machine's answer can lack the other's last changes | Open. It passes over the objects of the old key until those are uploaded again. The record met that five times, and no script shows it |
 | A restored machine or bucket took a release from an outage for a forgotten one, and added ids again whose removal had been acknowledged | Open, and met twice. Skipping the ids that the log has removed could lose a forgotten addition, which is worse |
 | `issuer status` suspected a theft for over two minutes, after a machine had signed alone and then lost its spare | Open. It was met once, and not traced |
 | Devices stayed `disputed` for over two minutes, while `issuer status` passed | Met twice, each time after outages and a clock that was 5 s slow. Both runs were before the fix for a fast machine's addition, which may have the same cause |
+| Devices still listed a removed id 100 s after the last fault, while status passed | Open, and not traced. The id had been added without the bucket. It was met once, with `--bucket --seed 44 --faults outage,flaky,clock,kill,power,cut,rotate,nodata` |
 | `fleet report` counted three urgent repeats from `issuer revoke`, and not from their originals | Open. A routine release had followed them. The record met that once, and it was not traced |
 
 ## False complaints

@@ -293,7 +293,7 @@ def exports():
 def resume(m, ids):
     """With secrets, a restored issuer refuses until its daemon has had a neighbour."""
     end = now() + 120
-    while 'has had a neighbour' in (result := m.cli('list', 'resume', m.data, 'cards', '-', '--overrule', text=ids))[2] and now() < end:
+    while 'has had a neighbour' in (result := m.cli('list', 'resume', m.data, 'cards', *['-'] * bool(ids), '--overrule', text=ids))[2] and now() < end:
         time.sleep(1)
     assert result[0] == 0, result
 
