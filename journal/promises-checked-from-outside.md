@@ -28,7 +28,7 @@ Each run of lists had 60 s of load, and each of files one to three rounds. The h
 | | Files: a restored bucket; a panel, OPA, rivals and theft; two short | 4 | 428 | 558 | 38,528 |
 
 On 98f466eb every claim held in 17 runs. In the other three, a mistake of the load gave `list resume` an empty input, which was rightly refused, so the list was never resumed. With that mended, the same three seeds held, and they count among the 17.
-Those runs are too few to show that the rare faults below are gone. One later fix to lists, f1143df9, is in none of these runs.
+Those runs are too few to show that the rare faults below are gone. One later fix to lists, f1143df9, is in none of these runs. Seven more runs with a bucket and 40 s of load had it, and every claim held.
 
 No run showed unsigned bytes, too low an age, a secret in clear or an evicted truck that read a later release. The tables below have every complaint of the earlier runs, but for the load's own mistakes and the claims that a starved host breaks.
 
